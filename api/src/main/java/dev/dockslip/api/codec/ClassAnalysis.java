@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.dockslip.api.dialect.AbsentProperties;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueInstantiator;
@@ -75,7 +77,7 @@ final class ClassAnalysis {
       return restoresClass(declared, runtimeClass)
               && Classes.hasOnlyOwnFields(runtimeClass)
               && writing.findValueSerializer(type) instanceof BeanSerializerBase serializer
-              && DerivedProperties.removeCheck(reading.findContextualValueDeserializer(type, null))
+              && removeTransparentWrappers(reading.findContextualValueDeserializer(type, null))
                   instanceof BeanDeserializer deserializer
           ? analyzeProperties(runtimeClass, serializer, deserializer)
           : Optional.empty();
@@ -126,6 +128,15 @@ final class ClassAnalysis {
             ? Optional.of(declared).filter(unused -> id.isEmpty())
             : Optional.ofNullable(types.getTypeIdResolver().typeFromId(reading, id));
     return type.map(JavaType::getRawClass);
+  }
+
+  /** These wrappers change nothing in what an unchanged class has written and its proof covers. */
+  private static ValueDeserializer<?> removeTransparentWrappers(ValueDeserializer<?> deserializer) {
+    return deserializer instanceof DerivedProperties.CheckingDeserializer
+            || deserializer instanceof Constants.Deserializer
+            || AbsentProperties.isTransparent(deserializer)
+        ? removeTransparentWrappers(deserializer.getDelegatee())
+        : deserializer;
   }
 
   private Optional<ClassShape> analyzeProperties(

@@ -12,6 +12,7 @@ final class ClassProof implements Proof {
   private final boolean hasIdentity;
   private final boolean hasUnstoredField;
   private final boolean hasCustomEquality;
+  private final boolean mayHaveConstants;
   private final @Nullable Predicate<Object> constructorCheck;
 
   @SuppressWarnings("ReferenceEquality")
@@ -24,6 +25,7 @@ final class ClassProof implements Proof {
             .toArray(FieldProof[]::new);
     hasIdentity = usage == Usage.STATE && Classes.hasAssignableField(type);
     hasCustomEquality = Classes.hasCustomEquality(type);
+    mayHaveConstants = Constants.mayHaveConstants(type);
     hasUnstoredField = !type.isRecord() && !ConstructorlessClasses.storesAllFields(type);
     constructorCheck = type.isRecord() ? RecordConstructors.createIdempotenceCheck(type) : null;
   }
@@ -37,7 +39,8 @@ final class ClassProof implements Proof {
     }
     // A copy has another identity and no transient fields, which a set or a constructor can
     // observe.
-    if ((hasCustomEquality && traversal.isWithinSet())
+    if ((mayHaveConstants && Constants.findHolder(value) != null)
+        || (hasCustomEquality && traversal.isWithinSet())
         || (constructorCheck == null
             && traversal.isWithinRecord()
             && (hasUnstoredField || (!hasIdentity && !traversal.markVisited(value))))) {

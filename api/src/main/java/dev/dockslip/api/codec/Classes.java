@@ -1,6 +1,7 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.dockslip.api.dialect.DeclarationCheck;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -30,7 +31,28 @@ final class Classes {
                               && List.of(method.getParameterTypes()).equals(List.of(Object.class))
                               && method.getDeclaringClass() != Object.class));
 
+  private static final ClassValue<Boolean> IS_RECORD_LIKE =
+      memoize(
+          type ->
+              type.isRecord()
+                  || (!isOpaque(type)
+                      && overridesEquals(type)
+                      && !hasAssignableField(type)
+                      && Arrays.stream(type.getDeclaredConstructors())
+                          .anyMatch(
+                              constructor ->
+                                  Arrays.equals(
+                                      constructor.getParameterTypes(),
+                                      getStoredFields(type).stream()
+                                          .map(Field::getType)
+                                          .toArray()))));
+
   private Classes() {}
+
+  /** Returns whether {@code type} has equality, and only final fields that a constructor takes. */
+  static boolean isRecordLike(Class<?> type) {
+    return IS_RECORD_LIKE.get(type);
+  }
 
   /** Returns a cache of {@code function} that does not keep its classes loaded. */
   static <V> ClassValue<V> memoize(Function<Class<?>, V> function) {
@@ -44,10 +66,7 @@ final class Classes {
 
   /** Returns whether {@code type} belongs to the JDK or is a JSON tree: its fields are internal. */
   static boolean isOpaque(Class<?> type) {
-    ClassLoader loader = type.getClassLoader();
-    return loader == null
-        || loader.equals(ClassLoader.getPlatformClassLoader())
-        || JsonNode.class.isAssignableFrom(type);
+    return DeclarationCheck.isPlatformClass(type) || JsonNode.class.isAssignableFrom(type);
   }
 
   /** Returns whether {@code type} leaves it to the JSON which class a value decodes to. */

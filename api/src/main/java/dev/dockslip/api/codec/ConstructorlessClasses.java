@@ -1,5 +1,7 @@
 package dev.dockslip.api.codec;
 
+import dev.dockslip.api.dialect.AbsentProperties;
+import dev.dockslip.api.dialect.PrimaryConstructor;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import org.objenesis.ObjenesisStd;
@@ -27,10 +29,21 @@ final class ConstructorlessClasses extends ValueDeserializerModifier {
         && !instantiator.canCreateUsingDelegate()
         && !instantiator.canCreateUsingArrayDelegate()
         && !Modifier.isAbstract(type.getModifiers())
-        && storesAllFields(type)) {
+        && (storesAllFields(type) || isInitializedAfterwards(type))) {
       builder.setValueInstantiator(new Allocator(instantiator, type));
     }
     return builder;
+  }
+
+  static boolean isAllocator(ValueInstantiator instantiator) {
+    return instantiator instanceof Allocator;
+  }
+
+  /** {@link AbsentProperties} then runs the constructor for the fields that are not stored. */
+  private static boolean isInitializedAfterwards(Class<?> type) {
+    return PrimaryConstructor.isKotlinClass(type)
+        && Classes.hasOnlyOwnFields(type)
+        && PrimaryConstructor.findConstructor(type).isPresent();
   }
 
   /** Any other field would stay without the value that its initializer gives it. */

@@ -112,12 +112,20 @@ final class Containers {
     } else if (container instanceof BlockingQueue<?> queue) {
       long capacity = (long) queue.remainingCapacity() + queue.size();
       return capacity < Integer.MAX_VALUE ? "the capacity of " + capacity : null;
-    } else if (container instanceof IdentityHashMap) {
+    } else if (comparesByIdentity(container)) {
       return "the comparison of keys by identity";
     } else if (container instanceof LinkedHashMap<?, ?> map && hasAccessOrder(map)) {
       return "the access order";
     }
     return null;
+  }
+
+  /** A wrapper of {@link Collections} returns the spliterator of the container behind it. */
+  private static boolean comparesByIdentity(Object container) {
+    Set<?> keys =
+        container instanceof HashMap || container instanceof HashSet ? null : getKeys(container);
+    return keys != null
+        && keys.spliterator().getClass().getEnclosingClass() == IdentityHashMap.class;
   }
 
   private static @Nullable Set<?> getKeys(Object value) {

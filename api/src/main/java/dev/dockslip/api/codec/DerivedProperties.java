@@ -1,7 +1,7 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import dev.dockslip.api.codec.AbsentFields.AbsentField;
+import dev.dockslip.api.codec.Mappers.Option;
 import dev.dockslip.api.codec.MarkedJson.Origin;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -32,19 +33,14 @@ import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.jsontype.TypeSerializer;
-import tools.jackson.databind.node.BooleanNode;
-import tools.jackson.databind.node.IntNode;
-import tools.jackson.databind.node.StringNode;
 import tools.jackson.databind.ser.PropertyWriter;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Reading state ignores a property that has only a getter. If its stored value is not what the
- * getter returns, and a field is absent from the JSON, that field was renamed and decoding fails. A
- * field that writing omits anyway counts only if the getter returns whatever that field holds, and
- * a field of a nested class only if the getter uses it. Those rules are for a property of unknown
- * {@link Origin}. For one that was a field, any difference fails, and for a getter none. The origin
- * is the native object id of the name's token, or comes from {@link MarkedJson}.
+ * Reading state ignores a property that has only a getter, unless a field may have been stored
+ * under its name: then the getter must return the stored value. For an {@link Origin} that is
+ * {@code MIXED}, that applies only if a field is absent. The origin is the native object id of the
+ * name's token, or comes from {@link MarkedJson}.
  */
 final class DerivedProperties extends ValueDeserializerModifier {
   /**
@@ -57,47 +53,25 @@ final class DerivedProperties extends ValueDeserializerModifier {
    * their results. So the checks run on a second decoding of the whole value, once that is
    * complete.
    */
-  static final class Checks {
+  private static final class Checks {
     private boolean isNeeded;
     private @Nullable List<Runnable> deferredChecks;
-
-    ObjectReader attachTo(ObjectReader reader) {
-      return reader.withAttribute(Checks.class, this);
-    }
-
-    /** {@code decoder} repeats the decoding that this object was attached to. */
-    void runIfNeeded(ObjectReader reader, Function<ObjectReader, ?> decoder) {
-      if (isNeeded) {
-        deferredChecks = new ArrayList<>();
-        var unused = decoder.apply(attachTo(reader));
-        deferredChecks.forEach(Runnable::run);
-      }
-    }
   }
 
   private static final long serialVersionUID = 1;
-
-  /** The context attribute that is set while altered JSON is decoded, which needs no check. */
-  private static final Object PROBING = new Object();
-
-  /** Values to give a field, to see whether a getter uses it. The number survives a division. */
-  private static final List<JsonNode> SAMPLES =
-      List.of(IntNode.valueOf(1_000_000_007), BooleanNode.TRUE, StringNode.valueOf("sample"));
 
   /** Returns what {@code decoder} reads with {@code reader}, if it passes the checks. */
   static <T> @Nullable T readChecked(
       ObjectReader reader, Function<ObjectReader, @Nullable T> decoder) {
     Checks checks = new Checks();
-    T value = decoder.apply(checks.attachTo(reader));
-    checks.runIfNeeded(reader, decoder);
+    ObjectReader checkingReader = reader.withAttribute(Checks.class, checks);
+    T value = decoder.apply(checkingReader);
+    if (checks.isNeeded) {
+      checks.deferredChecks = new ArrayList<>();
+      var unused = decoder.apply(checkingReader);
+      checks.deferredChecks.forEach(Runnable::run);
+    }
     return value;
-  }
-
-  /** Returns {@code deserializer} without the check, which passes for an unchanged class. */
-  static ValueDeserializer<?> removeCheck(ValueDeserializer<?> deserializer) {
-    return deserializer instanceof CheckingDeserializer checking
-        ? checking.getDelegatee()
-        : deserializer;
   }
 
   @Override
@@ -105,7 +79,7 @@ final class DerivedProperties extends ValueDeserializerModifier {
       DeserializationConfig config,
       BeanDescription.Supplier description,
       ValueDeserializer<?> deserializer) {
-    if (!(deserializer instanceof BeanDeserializer)) {
+    if (findBean(deserializer) == null) {
       return deserializer;
     }
     Set<String> derivedNames = new HashSet<>(description.get().getIgnoredPropertyNames());
@@ -127,7 +101,16 @@ final class DerivedProperties extends ValueDeserializerModifier {
         : new CheckingDeserializer(deserializer, derivedNames);
   }
 
-  private static final class CheckingDeserializer extends DelegatingDeserializer {
+  private static @Nullable BeanDeserializer findBean(ValueDeserializer<?> deserializer) {
+    return (deserializer instanceof DelegatingDeserializer
+                ? deserializer.getDelegatee()
+                : deserializer)
+            instanceof BeanDeserializer bean
+        ? bean
+        : null;
+  }
+
+  static final class CheckingDeserializer extends DelegatingDeserializer {
     private final Set<String> derivedNames;
 
     CheckingDeserializer(ValueDeserializer<?> delegate, Set<String> derivedNames) {
@@ -142,8 +125,8 @@ final class DerivedProperties extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
-      if (!(_delegatee instanceof BeanDeserializer bean)
-          || context.getAttribute(PROBING) != null
+      BeanDeserializer bean = findBean(_delegatee);
+      if (bean == null
           || !(parser.hasToken(JsonToken.START_OBJECT)
               || parser.hasToken(JsonToken.PROPERTY_NAME))) {
         return super.deserialize(parser, context);
@@ -180,39 +163,33 @@ final class DerivedProperties extends ValueDeserializerModifier {
         JsonNode stored,
         Object value,
         DeserializationContext context) {
-      origins.keySet().removeIf(name -> returnsValue(value, name, stored.get(name)));
+      boolean hasAbsentField = false;
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
-        if (!stored.has(property.getName())
-            && property.findAliases(context.getConfig()).stream()
-                .noneMatch(alias -> stored.has(alias.getSimpleName()))) {
-          checkGetters(origins.keySet(), stored, value, property.getName(), context);
-        }
+        hasAbsentField |=
+            !stored.has(property.getName())
+                && property.findAliases(context.getConfig()).stream()
+                    .noneMatch(alias -> stored.has(alias.getSimpleName()));
       }
       for (String name : origins.keySet()) {
-        if ((origins.get(name) == Origin.FIELD && hasWriter(value, name))
-            || usesAbsentField(stored, value, name, context)) {
+        if ((origins.get(name) != Origin.MIXED || hasAbsentField)
+            && !returnsValue(value, name, stored.get(name))) {
           context.reportInputMismatch(
               this,
-              "stored property \"%s\" has no field, and its getter does not return the stored value; migrate the state to where the field has moved, or drop the property with @JsonIgnoreProperties",
-              name);
+              CodecScope.getCurrent()
+                  .reportAmbiguity(
+                      "stored property \"%s\" has no field in %s, and its getter does not return the stored value; add @JsonAlias to a renamed field, migrate the state to where the field has moved, or declare the property as derived with @JsonIgnoreProperties"
+                          .formatted(name, handledType().getSimpleName())));
         }
       }
     }
 
-    /** Also compares a result that {@code @JsonInclude} omits. */
+    /** Also compares a result that {@code @JsonInclude} omits, or that only a message includes. */
     private static boolean returnsValue(Object value, String getterName, JsonNode expected) {
-      JsonNode result = writeProperty(value, getterName);
-      return expected.equals(
-          result == null
-              ? writeProperty(Mappers.getMapperWithoutOmissions(Usage.STATE), value, getterName)
-              : result);
-    }
-
-    /** Returns false for a property that is never written, as with {@code @JsonIgnore}. */
-    private static boolean hasWriter(Object value, String name) {
-      return new SingleProperty(value, name)
-              .findWriter(Mappers.getMapper(Usage.STATE)._serializationContext())
-          != null;
+      return Stream.of(
+              Mappers.getMapper(Usage.STATE),
+              Mappers.getMapper(Usage.STATE, Set.of(Option.WITHOUT_OMISSIONS)),
+              Mappers.getMapper(Usage.MESSAGE, Set.of(Option.WITHOUT_OMISSIONS)))
+          .anyMatch(mapper -> expected.equals(writeProperty(mapper, value, getterName)));
     }
 
     private static Origin findOrigin(
@@ -228,82 +205,11 @@ final class DerivedProperties extends ValueDeserializerModifier {
           parser.nextToken();
           parser.skipChildren();
         }
-        return Origin.UNKNOWN;
-      }
-    }
-
-    /** Returns whether the getter may use a field, at any depth, that is new to its class. */
-    private boolean usesAbsentField(
-        JsonNode stored, Object value, String getterName, DeserializationContext context) {
-      for (AbsentField field : AbsentFields.findFields(stored, value)) {
-        if (writeProperty(field.owner(), field.name()) == null) {
-          continue;
-        }
-        JsonNode result = writeProperty(value, getterName);
-        if (result == null) {
-          return true;
-        }
-        List<JsonNode> samples = new ArrayList<>(SAMPLES);
-        samples.add(stored.get(getterName).deepCopy());
-        for (JsonNode sample : samples) {
-          field.storedOwners().forEach(owner -> owner.set(field.name(), sample));
-          JsonNode probedResult = probeGetter(stored, getterName, context);
-          field.storedOwners().forEach(owner -> owner.remove(field.name()));
-          // The second call rules out a result that has changed with the time.
-          if (probedResult != null
-              && !probedResult.equals(result)
-              && result.equals(writeProperty(value, getterName))) {
-            return true;
-          }
-        }
-      }
-      return false;
-    }
-
-    private void checkGetters(
-        Set<String> changedNames,
-        JsonNode stored,
-        Object value,
-        String absentName,
-        DeserializationContext context) {
-      for (String name : changedNames) {
-        if (writeProperty(value, absentName) != null
-            || exposesField(stored, name, absentName, context)) {
-          context.reportInputMismatch(
-              this,
-              "stored property \"%s\" has no field, and field \"%s\" is not stored; add @JsonAlias to a renamed field, or drop the property with @JsonIgnoreProperties",
-              name,
-              absentName);
-        }
-      }
-    }
-
-    /** Returns whether the getter returns its stored value once {@code fieldName} holds that. */
-    private boolean exposesField(
-        JsonNode stored, String getterName, String fieldName, DeserializationContext context) {
-      JsonNode renamed = stored.deepCopy().asObject().set(fieldName, stored.get(getterName));
-      return stored.get(getterName).equals(probeGetter(renamed, getterName, context));
-    }
-
-    /** Returns the getter's result for {@code altered}, or null if that cannot be decoded. */
-    private @Nullable JsonNode probeGetter(
-        JsonNode altered, String getterName, DeserializationContext context) {
-      context.setAttribute(PROBING, true);
-      try (JsonParser parser = context.treeAsTokens(altered)) {
-        parser.nextToken();
-        return writeProperty(super.deserialize(parser, context), getterName);
-      } catch (JacksonException otherType) {
-        return null;
-      } finally {
-        context.setAttribute(PROBING, null);
+        return CodecScope.getCurrent().isLegacy() ? Origin.UNKNOWN : Origin.MIXED;
       }
     }
 
     /** Calls no other getter of {@code value}. Returns null if the property is omitted or fails. */
-    private static @Nullable JsonNode writeProperty(Object value, String name) {
-      return writeProperty(Mappers.getMapper(Usage.STATE), value, name);
-    }
-
     private static @Nullable JsonNode writeProperty(
         ObjectMapper mapper, Object value, String name) {
       try {

@@ -2,8 +2,14 @@ package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import dev.dockslip.api.LegacyJson;
+import dev.dockslip.api.LegacyJson.Reading;
+import dev.dockslip.api.codec.Mappers.Option;
 import java.lang.reflect.Modifier;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.AccessorNamingStrategy;
@@ -22,27 +28,32 @@ import tools.jackson.databind.introspect.POJOPropertyBuilder;
 final class FieldIntrospector extends BasicClassIntrospector {
   private static final long serialVersionUID = 1;
 
-  private final boolean omitsBackingFields;
-  private final boolean keepsAccessors;
+  /** The fields in which generated setters record that they were called. */
+  private static final Pattern PRESENCE_FLAGS =
+      Pattern.compile("set\\$\\d+|(init|opt)Bits\\d*|.+IsSet");
 
   /**
-   * With {@code omitsBackingFields}, a class that has getters without a field of their name does
-   * not write its private fields without a getter, which presumably hold the same data.
+   * Whether a class that has getters without a field of their name does not write its private
+   * fields without a getter, which presumably hold the same data.
    */
-  FieldIntrospector(boolean omitsBackingFields) {
-    this(omitsBackingFields, /* keepsAccessors= */ false);
-  }
+  private final boolean omitsBackingFields;
 
-  /** With {@code keepsAccessors}, setters read what the getters wrote in data format 1. */
-  FieldIntrospector(boolean omitsBackingFields, boolean keepsAccessors) {
-    this.omitsBackingFields = omitsBackingFields;
-    this.keepsAccessors = keepsAccessors;
+  /** The reading of the classes without {@link LegacyJson}, or null if the JSON is newer. */
+  private final @Nullable Reading legacyReading;
+
+  FieldIntrospector(Usage usage, Set<Option> options) {
+    omitsBackingFields = usage != Usage.STATE && !options.contains(Option.WITHOUT_OMISSIONS);
+    if (options.contains(Option.LEGACY_SETTERS)) {
+      legacyReading = Reading.SETTERS;
+    } else {
+      legacyReading = options.contains(Option.LEGACY_FIELDS) ? Reading.FIELDS : null;
+    }
   }
 
   private FieldIntrospector(MapperConfig<?> config, FieldIntrospector original) {
     super(config);
     omitsBackingFields = original.omitsBackingFields;
-    keepsAccessors = original.keepsAccessors;
+    legacyReading = original.legacyReading;
   }
 
   @Override
@@ -65,7 +76,7 @@ final class FieldIntrospector extends BasicClassIntrospector {
                     .anyMatch(property -> property.hasGetter() && !property.hasField()))) {
           properties.values().removeIf(FieldIntrospector::isPrivateField);
         }
-        if (!keepsAccessors) {
+        if (isWriting || !callsSetters(members)) {
           properties.replaceAll((name, property) -> new FieldProperty(property));
         }
         properties.forEach(
@@ -78,6 +89,17 @@ final class FieldIntrospector extends BasicClassIntrospector {
         super._sortProperties(properties);
       }
     };
+  }
+
+  private boolean callsSetters(AnnotatedClass members) {
+    LegacyJson declaration = members.getAnnotation(LegacyJson.class);
+    if (legacyReading != null
+        && (declaration == null ? legacyReading : declaration.value()) == Reading.SETTERS) {
+      return true;
+    }
+    return members.getRawType().getSimpleName().matches("Json|Builder")
+        && Classes.getStoredFields(members.getRawType()).stream()
+            .anyMatch(field -> PRESENCE_FLAGS.matcher(field.getName()).matches());
   }
 
   private static boolean isPrivateField(POJOPropertyBuilder property) {

@@ -78,13 +78,18 @@ final class Format1Requests {
     ObjectWriter writer = ORDER_PRESERVING_MAPPER.writerFor(type);
     try {
       JsonNode journaled = MAPPER.readTree(bytes);
-      Set<String> journaledPaths = streamPaths(journaled, "").collect(Collectors.toSet());
       return matchesNode(MAPPER.readTree(writer.writeValueAsBytes(request)), journaled)
-          && streamPaths(MAPPER.readTree(currentBytes), "")
-              .allMatch(path -> path.endsWith("/@type") || journaledPaths.contains(path));
+          && listPaths(bytes).containsAll(listPaths(currentBytes));
     } catch (JacksonException notFormat1) {
       return false;
     }
+  }
+
+  /** Returns the paths in {@code json}, except those of type ids, which format 1 did not write. */
+  static Set<String> listPaths(byte[] json) {
+    return streamPaths(MAPPER.readTree(json), "")
+        .filter(path -> !path.endsWith("/@type"))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the paths of {@code node} and its descendants, without array indexes. */

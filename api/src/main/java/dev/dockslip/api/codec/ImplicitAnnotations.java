@@ -1,10 +1,13 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.dockslip.api.codec.Mappers.Option;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
@@ -20,14 +23,13 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedClassResolver;
-import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.Converter;
 
 /** What the codecs assume where a class has no Jackson annotation. */
-class ImplicitAnnotations extends PrimitiveInclusion {
+final class ImplicitAnnotations extends PrimitiveInclusion {
   private static final long serialVersionUID = 1;
   private static final JsonTypeInfo.Value TYPE_PROPERTY =
       JsonTypeInfo.Value.from(SealedType.class.getAnnotation(JsonTypeInfo.class));
@@ -38,8 +40,14 @@ class ImplicitAnnotations extends PrimitiveInclusion {
 
   private final Usage usage;
 
-  ImplicitAnnotations(Usage usage) {
+  private final boolean hasFormat1Order;
+  private final boolean writesAllFields;
+
+  ImplicitAnnotations(Usage usage, Set<Option> options) {
+    super(usage == Usage.STATE);
     this.usage = usage;
+    hasFormat1Order = options.contains(Option.FORMAT_1_ORDER);
+    writesAllFields = options.contains(Option.WITHOUT_OMISSIONS);
   }
 
   /** Returns whether {@code type} is sealed and abstract, and does not define its own JSON. */
@@ -183,16 +191,18 @@ class ImplicitAnnotations extends PrimitiveInclusion {
                         && method.getDeclaringClass() == ValueSerializer.class);
   }
 
-  /** Links a field {@code isOpen} to its getter {@code isOpen()}, so a message has one property. */
+  /**
+   * Without omissions, only a null that would decode to an empty {@code Optional} or tree is
+   * omitted.
+   */
   @Override
-  public @Nullable String findImplicitPropertyName(MapperConfig<?> config, AnnotatedMember member) {
-    String name = member.getName();
-    if (usage != Usage.STATE
-        && member instanceof AnnotatedField field
-        && BooleanFieldNames.hasGetterName(field)) {
-      return Character.toLowerCase(name.charAt(2)) + name.substring(3);
+  public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
+    if (!writesAllFields) {
+      return super.findPropertyInclusion(config, annotated);
     }
-    return super.findImplicitPropertyName(config, member);
+    return annotated instanceof AnnotatedMember member && Classes.wrapsNull(member.getType())
+        ? JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)
+        : JsonInclude.Value.empty();
   }
 
   @Override
@@ -200,11 +210,10 @@ class ImplicitAnnotations extends PrimitiveInclusion {
       MapperConfig<?> config, Annotated annotated, JavaType declaredType) {
     JavaType type = super.refineDeserializationType(config, annotated, declaredType);
     return annotated instanceof AnnotatedClass
-        ? config.getTypeFactory().constructSpecializedType(type, selectContainerClass(type))
+        ? config
+            .getTypeFactory()
+            .constructSpecializedType(
+                type, DecodedContainers.selectClass(type, hasFormat1Order ? Usage.MESSAGE : usage))
         : type;
-  }
-
-  Class<?> selectContainerClass(JavaType type) {
-    return DecodedContainers.selectClass(type, usage);
   }
 }

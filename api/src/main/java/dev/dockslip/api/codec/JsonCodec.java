@@ -4,16 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.codec.DerivedProperties.GetterCounts;
+import dev.dockslip.api.codec.Mappers.Option;
+import dev.dockslip.api.dialect.DeclarationCheck;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
@@ -36,7 +37,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final Class<T> type;
   private final Usage usage;
   private final ObjectReader reader;
-  private final ObjectReader uniqueNameReader;
+  private final JsonReading<T> reading;
   private final ObjectWriter writer;
   private final Proof proof;
   private volatile @Nullable PackedCodec<T> packedCodec;
@@ -46,11 +47,15 @@ public final class JsonCodec<T> implements Codec<T> {
       throw new IllegalArgumentException(
           "type Void has no values; for a service whose response is not needed, use Service.of(name, requestType)");
     }
+    // State is exact whatever other libraries make of its class.
+    if (usage != Usage.STATE) {
+      DeclarationCheck.checkType(type);
+    }
     this.type = type;
     this.usage = usage;
     ObjectMapper mapper = Mappers.getMapper(usage);
     reader = mapper.readerFor(type);
-    uniqueNameReader = reader.with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+    reading = new JsonReading<>(type, usage, Set.of());
     writer =
         usage == Usage.OUTPUT
             ? UntypedSubtypes.createWriter(Mappers.getOutputMapper(), type)
@@ -82,6 +87,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   @Override
   public byte[] encode(T value) {
+    CodecScope.getCurrent().recordEncoding(this);
     return encodeValue(value, /* getterCounts= */ null);
   }
 
@@ -103,7 +109,8 @@ public final class JsonCodec<T> implements Codec<T> {
         // An omitted property, such as an empty list, may decode to another value, such as null.
         bytes =
             writeValue(
-                UntypedSubtypes.createWriter(Mappers.getMapperWithoutOmissions(usage), type),
+                UntypedSubtypes.createWriter(
+                    Mappers.getMapper(usage, Set.of(Option.WITHOUT_OMISSIONS)), type),
                 value);
         checkRoundTrip(value, bytes, getterCounts);
       }
@@ -113,6 +120,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Encodes a request to an HTTP service, which this codec never has to decode. */
   public byte[] encodeOneWay(T value) {
+    CodecScope.getCurrent().recordEncoding(this);
     return encodeOneWay(
         isForState() ? Mappers.getMapper(usage) : Mappers.getOutputMapper(),
         value,
@@ -160,36 +168,48 @@ public final class JsonCodec<T> implements Codec<T> {
             : Format1Requests.matchesWithoutLoss(type, request, format2Bytes, bytes));
   }
 
+  /**
+   * Returns whether data format 1 could have written {@code recorded} for the value that this codec
+   * has written as {@code bytes}. It did not sort sets.
+   *
+   * @param ignoresDeclaredOrder whether a map or set whose type has an order may differ in it too
+   */
+  public boolean matchesFormat1(byte[] bytes, byte[] recorded, boolean ignoresDeclaredOrder) {
+    try {
+      T value = decode(bytes);
+      return Arrays.equals(encode(value), bytes)
+          && Format1Requests.listPaths(recorded).containsAll(Format1Requests.listPaths(bytes))
+          && (ignoresDeclaredOrder
+              ? Format1Requests.matchesRequest(type, value, recorded)
+              : Format1Requests.matchesWithoutLoss(type, value, bytes, recorded));
+    } catch (RuntimeException otherCodec) {
+      return false;
+    }
+  }
+
   @Override
   public T decode(byte[] bytes) {
-    // Only messages come from other programs.
-    if (usage != Usage.MESSAGE) {
-      return readBytes(reader, bytes);
-    }
-    try {
-      return readValue(() -> uniqueNameReader.readValue(bytes));
-    } catch (JacksonException repeatedOrInvalid) {
-      T value = readValue(() -> reader.readValue(bytes));
-      RepeatedProperties.checkUnambiguous(bytes, value, reader);
-      return value;
-    }
+    CodecScope scope = CodecScope.getCurrent();
+    return scope.isLegacy()
+        ? reading.decodeLegacy(bytes, scope)
+        : reading.decodeBytes(bytes, scope);
   }
 
   @SuppressWarnings("unchecked") // The reader is that of T.
   T decodeMarked(String text) {
-    return readValue(() -> (T) new MarkedJson(text).readValue(reader));
+    return JsonReading.readValue(type, () -> (T) new MarkedJson(text).readValue(reader));
   }
 
   T decodeTokens(TokenBuffer tokens) {
-    return readValue(
-        () -> DerivedProperties.readChecked(reader, source -> source.readValue(tokens)));
+    return JsonReading.readValue(
+        type, () -> DerivedProperties.readChecked(reader, source -> source.readValue(tokens)));
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */
-  T decodeFormat1(byte[] bytes) {
-    T value = readBytes(Mappers.getFormat1StateMapper().readerFor(type), bytes);
-    PlainState.checkUnambiguous(bytes, type);
-    return value;
+  T decodeFormat1(byte[] bytes, boolean isMarked) {
+    JsonReading<T> format1 = new JsonReading<>(type, usage, Set.of(Option.FORMAT_1_ORDER));
+    CodecScope scope = CodecScope.getCurrent();
+    return isMarked ? format1.decodeBytes(bytes, scope) : format1.decodeLegacy(bytes, scope);
   }
 
   byte[] encodeFormat1(T value) {
@@ -210,26 +230,6 @@ public final class JsonCodec<T> implements Codec<T> {
     return codec;
   }
 
-  private T readBytes(ObjectReader valueReader, byte[] bytes) {
-    return readValue(
-        () -> DerivedProperties.readChecked(valueReader, source -> source.readValue(bytes)));
-  }
-
-  private T readValue(Supplier<@Nullable T> reading) {
-    T value;
-    try {
-      value = reading.get();
-    } catch (JacksonException exception) {
-      // The location names no source, and the message has the path of the field without it.
-      throw exception.clearLocation();
-    }
-    if (value == null) {
-      throw new IllegalArgumentException(
-          "expected a JSON " + type.getSimpleName() + ", found null");
-    }
-    return value;
-  }
-
   private byte[] writeValue(ObjectWriter valueWriter, T value) {
     try {
       return valueWriter.writeValueAsBytes(value);
@@ -239,8 +239,7 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   private void checkRoundTrip(T value, byte[] bytes, @Nullable GetterCounts getterCounts) {
-    DerivedProperties.Checks checks = new DerivedProperties.Checks();
-    ObjectReader countingReader = checks.attachTo(reader);
+    ObjectReader countingReader = reader;
     if (getterCounts != null) {
       getterCounts.byName().clear();
       countingReader = countingReader.withAttribute(GetterCounts.class, getterCounts);
@@ -249,7 +248,7 @@ public final class JsonCodec<T> implements Codec<T> {
     JsonParser parser = countingReader.createParser(bytes);
     try (parser) {
       decoded = countingReader.readValue(parser);
-      checks.runIfNeeded(reader, source -> source.readValue(bytes));
+
     } catch (StreamConstraintsException exception) {
       // The parser reads a number along with its name, so the exception's path lacks that name.
       throw new InexactValueException(
@@ -269,7 +268,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /** Throws {@link InexactValueException} if {@code decoded} differs from {@code value}. */
   void compareValues(T value, T decoded) {
-    new ValueComparison(usage, type).compareRoots(reader.getValueType(), value, decoded);
+    new ValueComparison(usage, type).compareValues(reader.getValueType(), value, decoded);
   }
 
   /** Returns the outermost sealed supertype, which a client is likely to decode, or the type. */

@@ -2,14 +2,20 @@ package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.dockslip.api.dialect.AbsentProperties;
+import dev.dockslip.api.dialect.NameSpellings;
+import dev.dockslip.api.dialect.ScalarSpellings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonFactoryBuilder;
 import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.cfg.CoercionAction;
@@ -17,9 +23,7 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
-import tools.jackson.databind.cfg.MapperConfig;
-import tools.jackson.databind.introspect.Annotated;
-import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -27,6 +31,26 @@ import tools.jackson.module.blackbird.BlackbirdModule;
 
 /** Jackson, configured to fail where its defaults would change a value. */
 final class Mappers {
+  /** How a mapper differs from the default one of its {@link Usage}. */
+  enum Option {
+    /** It writes all fields, despite {@code @JsonInclude}. */
+    WITHOUT_OMISSIONS,
+
+    /** It decodes the sets of state as those of a message, as data format 1 did. */
+    FORMAT_1_ORDER,
+
+    /** It reads JSON from before data format 4 into the fields, unless a class declares setters. */
+    LEGACY_FIELDS,
+
+    /** It reads such JSON through the setters, unless a class declares fields. */
+    LEGACY_SETTERS,
+
+    /** It accepts other spellings of names and scalars, and buffers every object for that. */
+    SPELLINGS
+  }
+
+  private record Variant(Usage usage, Set<Option> options) {}
+
   private static final int BLACKBIRD_MIN_JAVA_VERSION = 25;
 
   /** State comes from its own handler, so it needs no defense against long numbers and names. */
@@ -36,9 +60,9 @@ final class Mappers {
           .maxNameLength(Integer.MAX_VALUE)
           .build();
 
-  private static final ObjectMapper STATE = createBuilder(Usage.STATE).build();
-  private static final ObjectMapper MESSAGE = createBuilder(Usage.MESSAGE).build();
-  private static final ObjectMapper OUTPUT = createBuilder(Usage.OUTPUT).build();
+  private static final Map<Variant, ObjectMapper> MAPPERS = new ConcurrentHashMap<>();
+  private static final ObjectMapper STATE = getMapper(Usage.STATE, Set.of());
+  private static final ObjectMapper MESSAGE = getMapper(Usage.MESSAGE, Set.of());
 
   private Mappers() {}
 
@@ -46,33 +70,17 @@ final class Mappers {
     return usage == Usage.STATE ? STATE : MESSAGE;
   }
 
-  /**
-   * Returns a mapper like {@link #getMapper} that writes all fields, despite {@code @JsonInclude}.
-   */
-  static ObjectMapper getMapperWithoutOmissions(Usage usage) {
-    return switch (usage) {
-      case STATE -> WithoutOmissions.STATE;
-      case MESSAGE -> WithoutOmissions.MESSAGE;
-      case OUTPUT -> WithoutOmissions.OUTPUT;
-    };
+  static ObjectMapper getMapper(Usage usage, Set<Option> options) {
+    return MAPPERS.computeIfAbsent(
+        new Variant(usage, options), unused -> createMapper(usage, options));
   }
 
   /** Returns the mapper that writes emits, replies and HTTP requests. */
   static ObjectMapper getOutputMapper() {
-    return OUTPUT;
+    return getMapper(Usage.OUTPUT, Set.of());
   }
 
-  /** Returns the mapper for state, but with sets that are decoded as in a message. */
-  static ObjectMapper getFormat1StateMapper() {
-    return Format1State.FIELD_MAPPER;
-  }
-
-  /** Like {@link #getFormat1StateMapper}, but it calls getters and setters, as format 1 did. */
-  static ObjectMapper getFormat1AccessorMapper() {
-    return Format1State.ACCESSOR_MAPPER;
-  }
-
-  private static MapperBuilder<?, ?> createBuilder(Usage usage) {
+  private static ObjectMapper createMapper(Usage usage, Set<Option> options) {
     JsonFactoryBuilder factory =
         JsonFactory.builder()
             .recyclerPool(new ThreadBufferPool())
@@ -82,14 +90,16 @@ final class Mappers {
     if (usage == Usage.STATE) {
       factory.streamReadConstraints(STATE_CONSTRAINTS);
     }
-    return configureMapper(JsonMapper.builder(new BoundedJsonFactory(factory)), usage);
+    return configureMapper(JsonMapper.builder(new BoundedJsonFactory(factory)), usage, options)
+        .build();
   }
 
-  private static MapperBuilder<?, ?> configureMapper(MapperBuilder<?, ?> builder, Usage usage) {
+  private static MapperBuilder<?, ?> configureMapper(
+      MapperBuilder<?, ?> builder, Usage usage, Set<Option> options) {
     boolean isState = usage == Usage.STATE;
     builder
-        .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ !isState))
-        .annotationIntrospector(new ImplicitAnnotations(usage))
+        .classIntrospector(new FieldIntrospector(usage, options))
+        .annotationIntrospector(new ImplicitAnnotations(usage, options))
         .changeDefaultVisibility(checker -> checker.withFieldVisibility(Visibility.ANY))
         .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
         .configure(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY, isState)
@@ -104,22 +114,18 @@ final class Mappers {
         .enable(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID)
         .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .addModule(new SimpleModule("order").setSerializerModifier(new ContainerOrder(isState)))
-        .addModule(new SimpleModule("scalars").setDeserializerModifier(new StrictScalars()))
-        .addModule(UntypedNumbers.createModule())
-        .addModule(
-            new SimpleModule("classes").setDeserializerModifier(new ConstructorlessClasses()));
+        .addModule(UntypedNumbers.createModule());
     UniqueSubtypeResolver subtypeResolver = new UniqueSubtypeResolver();
     builder.subtypeResolver(subtypeResolver).addHandler(subtypeResolver.createProblemHandler());
-    if (isState) {
-      builder
-          .addModule(new SimpleModule("derived").setDeserializerModifier(new DerivedProperties()))
-          .addModule(
-              new SimpleModule("containers").setDeserializerModifier(new StoredContainers()));
-    } else {
-      builder
-          .addModule(new SimpleModule("booleans").setDeserializerModifier(new BooleanFieldNames()))
-          .addModule(new SimpleModule("dates").setDeserializerModifier(new StrictDates()));
-      for (Class<?> type : StrictDates.MILLISECOND_TYPES) {
+    // Jackson applies the last modifier first, so its deserializer is the innermost.
+    for (ValueDeserializerModifier modifier : listModifiers(isState, options)) {
+      builder.addModule(
+          new SimpleModule(modifier.getClass().getName()).setDeserializerModifier(modifier));
+    }
+    if (!isState) {
+      builder.addHandler(
+          NameSpellings.createDetector(() -> CodecScope.getCurrent().skippedSpellingCount++));
+      for (Class<?> type : TimeNumbers.MILLISECOND_TYPES) {
         builder.withConfigOverride(
             type, override -> override.setFormat(JsonFormat.Value.forLeniency(false)));
       }
@@ -134,51 +140,21 @@ final class Mappers {
     return builder;
   }
 
-  private static final class Format1State extends ImplicitAnnotations {
-    private static final long serialVersionUID = 1;
-    static final ObjectMapper FIELD_MAPPER = createMapper(/* keepsAccessors= */ false);
-    static final ObjectMapper ACCESSOR_MAPPER = createMapper(/* keepsAccessors= */ true);
-
-    Format1State() {
-      super(Usage.STATE);
+  private static List<ValueDeserializerModifier> listModifiers(
+      boolean isState, Set<Option> options) {
+    boolean isLegacy =
+        options.contains(Option.LEGACY_FIELDS) || options.contains(Option.LEGACY_SETTERS);
+    List<ValueDeserializerModifier> modifiers = new ArrayList<>();
+    if (options.contains(Option.SPELLINGS)) {
+      modifiers.add(new ScalarSpellings());
     }
-
-    private static ObjectMapper createMapper(boolean keepsAccessors) {
-      return createBuilder(Usage.STATE)
-          .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ false, keepsAccessors))
-          .annotationIntrospector(new Format1State())
-          .build();
-    }
-
-    @Override
-    Class<?> selectContainerClass(JavaType type) {
-      return DecodedContainers.selectClass(type, Usage.MESSAGE);
-    }
-  }
-
-  private static final class WithoutOmissions extends ImplicitAnnotations {
-    private static final long serialVersionUID = 1;
-    static final ObjectMapper STATE = createMapper(Usage.STATE);
-    static final ObjectMapper MESSAGE = createMapper(Usage.MESSAGE);
-    static final ObjectMapper OUTPUT = createMapper(Usage.OUTPUT);
-
-    WithoutOmissions(Usage usage) {
-      super(usage);
-    }
-
-    private static ObjectMapper createMapper(Usage usage) {
-      return createBuilder(usage)
-          .classIntrospector(new FieldIntrospector(/* omitsBackingFields= */ false))
-          .annotationIntrospector(new WithoutOmissions(usage))
-          .build();
-    }
-
-    /** Omits only a null that would decode to an empty {@code Optional} or a {@code NullNode}. */
-    @Override
-    public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
-      return annotated instanceof AnnotatedMember member && Classes.wrapsNull(member.getType())
-          ? JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)
-          : JsonInclude.Value.empty();
-    }
+    modifiers.addAll(List.of(new Constants(), new StrictScalars(), new TimeNumbers(isState)));
+    modifiers.addAll(
+        isState
+            ? List.of(new DerivedProperties(), new StoredContainers())
+            : List.of(new NameSpellings(options.contains(Option.SPELLINGS)), new StrictDates()));
+    modifiers.add(new AbsentProperties(isState || isLegacy, ConstructorlessClasses::isAllocator));
+    modifiers.add(new ConstructorlessClasses());
+    return modifiers;
   }
 }

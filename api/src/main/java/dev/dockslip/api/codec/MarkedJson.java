@@ -24,12 +24,17 @@ final class MarkedJson {
   enum Origin {
     FIELD,
     GETTER,
+
+    /** This release, from a field in some objects and from a getter in others, or in either way. */
+    MIXED,
+
+    /** An earlier release, or a codec other than the one for state. */
     UNKNOWN
   }
 
   private static final String END_MARKER = "\n";
   private static final char GETTER_MARKER = '\n';
-  private static final char UNKNOWN_MARKER = '\t';
+  private static final char MIXED_MARKER = '\t';
 
   private final String text;
   private @Nullable Map<String, Origin> markedNames;
@@ -69,7 +74,7 @@ final class MarkedJson {
                     (int) offset,
                     Objects.equals(counts.get(name), getterCounts.get(name))
                         ? GETTER_MARKER
-                        : UNKNOWN_MARKER));
+                        : MIXED_MARKER));
     return marked.toString();
   }
 
@@ -92,7 +97,7 @@ final class MarkedJson {
           (name, offset) -> {
             switch (text.charAt(offset - 1)) {
               case GETTER_MARKER -> origins.put(name, Origin.GETTER);
-              case UNKNOWN_MARKER -> origins.put(name, Origin.UNKNOWN);
+              case MIXED_MARKER -> origins.put(name, Origin.MIXED);
               default -> {}
             }
           });

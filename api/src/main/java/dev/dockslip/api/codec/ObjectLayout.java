@@ -49,6 +49,7 @@ final class ObjectLayout implements Layout {
   private final byte[] schema;
   private final MethodHandle encoder;
   private final MethodHandle decoder;
+  private final boolean mayHaveConstants;
 
   ObjectLayout(ClassShape shape, Function<JavaType, Layout> layouts) {
     PackedWriter schemaWriter = new PackedWriter(0);
@@ -81,6 +82,7 @@ final class ObjectLayout implements Layout {
           "the members of " + shape.type() + " are not accessible", exception);
     }
     schema = schemaWriter.toByteArray();
+    mayHaveConstants = Constants.mayHaveConstants(shape.type());
   }
 
   @Override
@@ -105,7 +107,8 @@ final class ObjectLayout implements Layout {
   @Override
   public Object readValue(PackedReader reader) {
     try {
-      return (Object) decoder.invokeExact(reader);
+      Object value = (Object) decoder.invokeExact(reader);
+      return mayHaveConstants ? Constants.restoreConstant(value) : value;
     } catch (Throwable throwable) {
       throw toUnchecked(throwable);
     }

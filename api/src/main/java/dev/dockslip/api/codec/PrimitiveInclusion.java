@@ -1,19 +1,23 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.dockslip.api.dialect.DialectIntrospector;
 import java.lang.reflect.Modifier;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClassResolver;
 import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * Exempts primitives, which are never null, from their class's {@code @JsonInclude(NON_NULL)}. The
  * JSON stays the same, but Blackbird generates no code for a property that omits null.
  */
-class PrimitiveInclusion extends JacksonAnnotationIntrospector {
+class PrimitiveInclusion extends DialectIntrospector {
   private static final long serialVersionUID = 1;
+
+  PrimitiveInclusion(boolean isState) {
+    super(isState);
+  }
 
   @Override
   public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {

@@ -99,7 +99,7 @@ public final class RepeatedProperties {
       for (BitSet indexes : List.of(repeated.allButLast, repeated.allButFirst)) {
         Object alternative = reader.readValue(removeProperties(reader, json, indexes));
         new ValueComparison(Usage.MESSAGE, type.getRawClass())
-            .compareRoots(type, value, alternative);
+            .compareValues(type, value, alternative);
       }
     } catch (JacksonException hasOneMeaning) {
       // The occurrences are no alternatives, as with a type id and a field of the same name.

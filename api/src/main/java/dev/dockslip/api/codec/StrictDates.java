@@ -1,8 +1,9 @@
 package dev.dockslip.api.codec;
 
+import static dev.dockslip.api.codec.TimeNumbers.MILLISECOND_TYPES;
+
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.text.ParsePosition;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -11,9 +12,6 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
-import java.util.Calendar;
-import java.util.Date;
-import java.util.GregorianCalendar;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,27 +29,12 @@ import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
-/** Keeps Jackson from reading a message's date in another unit, or as another day. */
+/** Keeps Jackson from reading a message's date as another day. */
 final class StrictDates extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  /** The classes for which Jackson reads any number as milliseconds. */
-  static final Set<Class<?>> MILLISECOND_TYPES =
-      Set.of(
-          Date.class,
-          java.sql.Date.class,
-          java.sql.Timestamp.class,
-          Calendar.class,
-          GregorianCalendar.class);
-
   private static final Set<Class<?>> DAY_TYPES =
       Set.of(LocalDate.class, LocalDateTime.class, OffsetDateTime.class, ZonedDateTime.class);
-
-  /** The year 2286 in seconds, and April 1970 in milliseconds. */
-  private static final long MAX_EPOCH_SECOND = 10_000_000_000L;
-
-  /** The year 10000 in seconds, and 1978 in milliseconds. */
-  private static final long MIN_EPOCH_MILLISECOND = 253_402_300_800L;
 
   /** ISO-8601's 24:00. The groups are the date, and all that follows the hour. */
   private static final Pattern END_OF_DAY =
@@ -118,12 +101,8 @@ final class StrictDates extends ValueDeserializerModifier {
             ? context.reportInputMismatch(this, "the month has no such day")
             : value;
       }
-      if (parser.currentToken().isNumeric() || text.matches("-?\\d+")) {
-        if (MILLISECOND_TYPES.contains(handledType())) {
-          return readNumber(parser, context);
-        } else if (handledType() == LocalDate.class) {
-          return context.reportInputMismatch(this, "expected an ISO-8601 date, found only digits");
-        }
+      if (handledType() == LocalDate.class && TimeNumbers.hasNumber(parser)) {
+        return context.reportInputMismatch(this, "expected an ISO-8601 date, found only digits");
       }
       Matcher endOfDay = END_OF_DAY.matcher(text);
       return MILLISECOND_TYPES.contains(handledType()) && endOfDay.matches()
@@ -142,22 +121,6 @@ final class StrictDates extends ValueDeserializerModifier {
         return context.reportInputMismatch(this, "the date does not exist");
       }
       return super.deserialize(nextDay.asParserOnFirstToken(context), context);
-    }
-
-    private Object readNumber(JsonParser parser, DeserializationContext context) {
-      double magnitude = Math.abs(parser.getValueAsDouble());
-      if (magnitude >= MIN_EPOCH_MILLISECOND) {
-        return super.deserialize(parser, context);
-      } else if (magnitude > MAX_EPOCH_SECOND || !parser.currentToken().isNumeric()) {
-        return context.reportInputMismatch(
-            this,
-            "expected an ISO-8601 date, a number of seconds up to %d, or milliseconds from %d",
-            MAX_EPOCH_SECOND,
-            MIN_EPOCH_MILLISECOND);
-      }
-      TokenBuffer milliseconds = context.bufferForInputBuffering(parser);
-      milliseconds.writeNumber(context.readValue(parser, Instant.class).toEpochMilli());
-      return super.deserialize(milliseconds.asParserOnFirstToken(context), context);
     }
 
     /** A pattern's formatter replaces a day past the end of its month with the last one. */

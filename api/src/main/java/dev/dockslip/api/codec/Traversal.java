@@ -1,7 +1,9 @@
 package dev.dockslip.api.codec;
 
+import dev.dockslip.api.codec.ContainerClasses.Category;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamWriteConstraints;
@@ -16,6 +18,12 @@ final class Traversal {
   private int depth;
   private int recordDepth;
   private int setDepth;
+
+  /** One bit per level, from the lowest: whether its innermost object is other than a record. */
+  private long mutableOwners = 1;
+
+  private boolean hasArray;
+  private boolean hasArrayView;
   private @Nullable Object firstVisited;
   private @Nullable Set<Object> laterVisited;
 
@@ -34,13 +42,31 @@ final class Traversal {
   boolean enterValue(Object value) {
     recordDepth += value instanceof Record ? 1 : 0;
     setDepth += value instanceof Set ? 1 : 0;
+    mutableOwners = (mutableOwners << 1) | (isMutableOwner(value) ? 1 : 0);
     return ++depth < MAX_DEPTH;
   }
 
   void leaveValue(Object value) {
     recordDepth -= value instanceof Record ? 1 : 0;
     setDepth -= value instanceof Set ? 1 : 0;
+    mutableOwners >>>= 1;
     depth--;
+  }
+
+  private boolean isMutableOwner(Object value) {
+    if (value instanceof Record) {
+      return false;
+    }
+    return value instanceof Iterable
+            || value instanceof Map
+            || Classes.isOpaque(value.getClass())
+            || value instanceof Object[]
+        ? hasMutableOwner()
+        : !Classes.isRecordLike(value.getClass());
+  }
+
+  private boolean hasMutableOwner() {
+    return (mutableOwners & 1) != 0;
   }
 
   /**
@@ -67,15 +93,24 @@ final class Traversal {
    * not: records are values, and share their collections with the records they were derived from.
    */
   boolean hasIdentity(Object container) {
-    return recordDepth == 0
-        && (Containers.isModifiable(container)
-            || (!CollectionWrappers.isUnmodifiableWrapper(container)
-                && CollectionWrappers.wrapsEnumSet(container)));
+    return hasMutableOwner() && Containers.isModifiable(container);
   }
 
-  /** Like {@link #hasIdentity}, for a {@code container} that shows a part of another. */
-  boolean isLiveView(Object container) {
-    return recordDepth == 0 && CollectionViews.isView(container);
+  /** Returns why state cannot hold {@code value} at this position, or null if it can. */
+  @Nullable String findContainerProblem(Object value) {
+    Category category = ContainerClasses.getCategory(value);
+    if (category == Category.UNKNOWN) {
+      return "the behavior of a "
+          + value.getClass().getTypeName()
+          + " would be lost; store a copy, such as an ArrayList, a LinkedHashSet or a LinkedHashMap";
+    } else if (!hasMutableOwner()) {
+      return null;
+    }
+    hasArray |= value instanceof Object[] elements && elements.length > 0;
+    hasArrayView |= category == Category.ARRAY_VIEW;
+    return category == Category.VIEW || (hasArray && hasArrayView)
+        ? "a view, such as a subList, a range or the result of Collections.unmodifiableList or Arrays.asList, may show another field, and would be read back as a separate collection; store a copy, such as List.copyOf, or derive the view when it is needed"
+        : null;
   }
 
   /** Returns false if {@code object} was visited before. */

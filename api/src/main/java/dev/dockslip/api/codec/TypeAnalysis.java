@@ -41,7 +41,7 @@ final class TypeAnalysis {
     } else if (type.isTypeOrSubTypeOf(JsonNode.class)) {
       return (value, traversal) ->
           value != null
-              && isUnshared(value, traversal)
+              && isIndependent(value, traversal)
               && ScalarProofs.coversTree(value, traversal);
     } else if (rawType.isEnum()) {
       return createEnumProof(type);
@@ -81,7 +81,7 @@ final class TypeAnalysis {
     return (value, traversal) ->
         value == null
             || (type.hasRawClass(value.getClass())
-                && isUnshared(value, traversal)
+                && isIndependent(value, traversal)
                 && (!(value instanceof Object[] elements)
                     || elementProof.coversAll(Arrays.asList(elements), traversal)));
   }
@@ -139,13 +139,8 @@ final class TypeAnalysis {
 
   private boolean coversContainer(
       Object container, Proof keyProof, Proof contentProof, Traversal traversal) {
-    Object backing = CollectionWrappers.unwrapContainer(container);
-    if (Containers.describeBehavior(backing) != null || !isUnshared(backing, traversal)) {
+    if (Containers.describeBehavior(container) != null || !isIndependent(container, traversal)) {
       return false;
-    }
-    if (usage == Usage.STATE
-        && (LibraryContainers.hasOwnBehavior(backing) || traversal.isLiveView(backing))) {
-      traversal.requireRoundTrip();
     }
     // A record's constructor may depend on the class, as EnumSet.copyOf does for an empty set.
     if (traversal.isWithinRecord() && Containers.isSpecialized(container)) {
@@ -162,10 +157,10 @@ final class TypeAnalysis {
             && contentProof.coversAll(elements, traversal);
   }
 
-  private boolean isUnshared(Object container, Traversal traversal) {
+  private boolean isIndependent(Object container, Traversal traversal) {
     return usage != Usage.STATE
-        || !traversal.hasIdentity(container)
-        || traversal.markVisited(container);
+        || (traversal.findContainerProblem(container) == null
+            && (!traversal.hasIdentity(container) || traversal.markVisited(container)));
   }
 
   private boolean isPreserved(JavaType type, @Nullable Object sample) {

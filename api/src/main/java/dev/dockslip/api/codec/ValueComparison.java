@@ -7,12 +7,11 @@ import java.lang.reflect.Field;
 import java.net.URL;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,33 +34,26 @@ final class ValueComparison {
   private final Traversal traversal = new Traversal();
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
 
-  /** The objects that the value refers to other than through an unmodifiable wrapper. */
-  private final Set<Object> exposedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
-
-  private final IdentityHashMap<Object, String> pathsByView = new IdentityHashMap<>();
-  private final List<Object> modifiableContainers = new ArrayList<>();
+  /** If set, it collects the paths of all differences, and nothing is thrown. */
+  private @Nullable Set<String> differingPaths;
 
   ValueComparison(Usage usage, Class<?> rootType) {
     this.usage = usage;
     path.add(rootType.getSimpleName());
   }
 
-  /** Throws {@link InexactValueException} at the first difference. */
-  void compareRoots(JavaType type, Object original, Object copy) {
-    compareValues(type, original, copy);
-    Object view =
-        pathsByView.isEmpty()
-            ? null
-            : CollectionViews.findView(pathsByView.keySet(), modifiableContainers);
-    if (view != null) {
-      throw new InexactValueException(
-          requireNonNull(pathsByView.get(view)),
-          "it is a view of another field, and would be read back as a separate collection; store a copy, or derive it when it is needed");
-    }
+  /** Returns the paths at which two decoded values differ. */
+  static Set<String> listDifferences(JavaType type, Object first, Object second) {
+    ValueComparison comparison = new ValueComparison(Usage.MESSAGE, type.getRawClass());
+    Set<String> paths = new LinkedHashSet<>();
+    comparison.differingPaths = paths;
+    comparison.compareChild("", type, first, second);
+    return paths;
   }
 
+  /** Throws {@link InexactValueException} at the first difference. */
   @SuppressWarnings("ReferenceEquality")
-  private void compareValues(JavaType type, @Nullable Object original, @Nullable Object copy) {
+  void compareValues(JavaType type, @Nullable Object original, @Nullable Object copy) {
     if (original == copy || (usage == Usage.OUTPUT && Classes.isUntyped(type))) {
       return;
     }
@@ -72,30 +64,18 @@ final class ValueComparison {
           "%s would be read back as %s, where %s is declared"
               .formatted(describeClass(original), describeClass(copy), type.toCanonical()));
     }
-    Object backing = CollectionWrappers.unwrapContainer(original);
-    Object earlierCopy = copies.put(backing, copy);
+    Object earlierCopy = copies.put(original, copy);
     if (earlierCopy == copy) {
       return;
     }
-    if (!CollectionWrappers.isUnmodifiableWrapper(original)) {
-      exposedObjects.add(backing);
-    }
-    if (earlierCopy != null
-        && usage == Usage.STATE
-        && exposedObjects.contains(backing)
-        && (traversal.hasIdentity(backing) || isMutableObject(original))) {
+    Field holder = Constants.findHolder(original);
+    if (holder != null) {
       throw createFailure(
-          "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
-              .formatted(backing.getClass().getTypeName()));
+          "the constant %s.%s would be read back as another instance; use an enum, or define equals"
+              .formatted(holder.getDeclaringClass().getSimpleName(), holder.getName()));
     }
     if (usage == Usage.STATE) {
-      if (backing.getClass() != copy.getClass() && LibraryContainers.hasOwnBehavior(backing)) {
-        throw createFailure("the behavior of " + describeClass(backing) + " would be lost");
-      } else if (traversal.isLiveView(backing)) {
-        pathsByView.put(backing, String.join("", path));
-      } else if (traversal.hasIdentity(backing) && exposedObjects.contains(backing)) {
-        modifiableContainers.add(backing);
-      }
+      checkIndependent(original, copy, earlierCopy != null);
     }
     if (path.size() > StreamWriteConstraints.DEFAULT_MAX_DEPTH + 1) {
       throw createFailure("it is cyclic or nested too deeply");
@@ -103,6 +83,24 @@ final class ValueComparison {
     traversal.enterValue(original);
     compareContents(type, original, copy);
     traversal.leaveValue(original);
+  }
+
+  private void checkIndependent(Object original, Object copy, boolean isShared) {
+    if (isShared && (traversal.hasIdentity(original) || isMutableObject(original))) {
+      throw createFailure(
+          "another field refers to the same mutable %s, which would be read back as two objects; store a copy or an id"
+              .formatted(original.getClass().getTypeName()));
+    }
+    compareBehavior(original, copy);
+    // A class of the application that is declared as such keeps its behavior.
+    boolean keepsClass =
+        original.getClass() == copy.getClass()
+            && !Classes.isOpaque(copy.getClass())
+            && !(copy instanceof Object[]);
+    String problem = keepsClass ? null : traversal.findContainerProblem(original);
+    if (problem != null) {
+      throw createFailure(problem);
+    }
   }
 
   private void compareContents(JavaType type, Object original, Object copy) {
@@ -142,15 +140,20 @@ final class ValueComparison {
   private void compareChild(
       String step, JavaType type, @Nullable Object original, @Nullable Object copy) {
     path.addLast(step);
-    compareValues(type, original, copy);
+    try {
+      compareValues(type, original, copy);
+    } catch (InexactValueException difference) {
+      if (differingPaths == null) {
+        throw difference;
+      }
+      differingPaths.add(String.join("", path));
+    }
     path.removeLast();
   }
 
   private void compareBehavior(Object original, Object copy) {
-    String behavior = Containers.describeBehavior(CollectionWrappers.unwrapContainer(original));
-    if (behavior != null
-        && !behavior.equals(
-            Containers.describeBehavior(CollectionWrappers.unwrapContainer(copy)))) {
+    String behavior = Containers.describeBehavior(original);
+    if (behavior != null && !behavior.equals(Containers.describeBehavior(copy))) {
       throw createFailure(behavior + " would be lost");
     }
   }

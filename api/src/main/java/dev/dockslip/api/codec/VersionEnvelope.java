@@ -20,7 +20,26 @@ record VersionEnvelope(int version, byte[] content) {
           Pattern.quote(ENVELOPE_START) + "([1-9][0-9]{0,8})" + Pattern.quote(VALUE_START));
   private static final int MAX_HEADER_BYTES = 32;
 
-  static VersionEnvelope parseBytes(byte[] bytes) {
+  /**
+   * Precedes the stored envelope if data format 4 has written it with a JSON codec, and so from the
+   * fields. It is the start of a {@link PackedValue} of version 0, which no other value has.
+   */
+  private static final byte[] MARK = PackedValue.startValue(0, 0).toByteArray();
+
+  static byte[] addMark(byte[] envelope) {
+    return ByteBuffer.allocate(MARK.length + envelope.length).put(MARK).put(envelope).array();
+  }
+
+  static boolean hasMark(byte[] stored) {
+    return new PackedReader(stored).skipRaw(MARK);
+  }
+
+  static byte[] removeMark(byte[] stored) {
+    return hasMark(stored) ? Arrays.copyOfRange(stored, MARK.length, stored.length) : stored;
+  }
+
+  static VersionEnvelope parseBytes(byte[] stored) {
+    byte[] bytes = removeMark(stored);
     if (!startsLikeEnvelope(bytes)) {
       return new VersionEnvelope(1, bytes);
     }

@@ -48,7 +48,7 @@ public final class VersionedCodec<T> implements Codec<T> {
   public static byte[] unpackValue(byte[] stored) {
     PackedValue packed = PackedValue.parseBytes(stored);
     return packed == null
-        ? stored
+        ? VersionEnvelope.removeMark(stored)
         : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
   }
 
@@ -67,7 +67,9 @@ public final class VersionedCodec<T> implements Codec<T> {
     if (needsMigration(stored)) {
       return false;
     }
-    if (stateJson == null || PackedValue.hasLayout(stored)) {
+    if (stateJson == null) {
+      return !Arrays.equals(encode(value), VersionEnvelope.removeMark(stored));
+    } else if (PackedValue.hasLayout(stored)) {
       return !Arrays.equals(encodeStored(value, maxBytes), stored);
     }
     return !new MarkedJson(stateJson.encodeMarked(value))
@@ -86,16 +88,22 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Returns the stored form. It exceeds {@code maxBytes} only if the value's JSON nearly does. */
   public byte[] encodeStored(T value, int maxBytes) {
-    return stateJson == null
-        ? encode(value)
-        : stateJson.getPackedCodec().encodeValue(value, version, maxBytes);
+    CodecScope scope = CodecScope.getCurrent();
+    if (stateJson != null) {
+      scope.recordEncoding(stateJson);
+      return stateJson.getPackedCodec().encodeValue(value, version, maxBytes);
+    }
+    int encodingCount = scope.encodingCount;
+    byte[] envelope = encode(value);
+    return scope.encodingCount == encodingCount ? envelope : VersionEnvelope.addMark(envelope);
   }
 
   /** Returns a form from which {@link #decodeStored} reads sets in the order of data format 1. */
   public byte[] encodeFormat1(T value) {
-    return stateJson == null
-        ? encode(value)
-        : new VersionEnvelope(version, stateJson.encodeFormat1(value)).toBytes();
+    return VersionEnvelope.addMark(
+        stateJson == null
+            ? encode(value)
+            : new VersionEnvelope(version, stateJson.encodeFormat1(value)).toBytes());
   }
 
   @Override
@@ -103,7 +111,7 @@ public final class VersionedCodec<T> implements Codec<T> {
     return decodeBytes(bytes, /* isStored= */ false);
   }
 
-  /** Like {@link #decode}, for a handler. What is stored as plain JSON is from data format 1. */
+  /** Like {@link #decode}, for what a node stores. Unless packed or marked, that is legacy JSON. */
   public T decodeStored(byte[] bytes) {
     return decodeBytes(bytes, /* isStored= */ true);
   }
@@ -119,7 +127,11 @@ public final class VersionedCodec<T> implements Codec<T> {
     }
     VersionEnvelope envelope = VersionEnvelope.parseBytes(bytes);
     return decodeVersion(
-        envelope.version(), codec -> codec.decodeContent(envelope.content(), isStored));
+        envelope.version(),
+        codec ->
+            isStored
+                ? codec.decodeContent(envelope.content(), VersionEnvelope.hasMark(bytes))
+                : codec.current.decode(envelope.content()));
   }
 
   @SuppressWarnings("unchecked") // The decoder returns a value of the codec that it is given.
@@ -136,15 +148,19 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   private T decodePacked(byte[] bytes, PackedValue packed) {
     if (stateJson == null) {
-      return current.decode(packed.toJson());
+      return decodeContent(packed.toJson(), /* isMarked= */ true);
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
     return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
   }
 
-  private T decodeContent(byte[] content, boolean isStored) {
-    return (isStored && stateJson != null)
-        ? stateJson.decodeFormat1(content)
-        : current.decode(content);
+  /** The exception reports an ambiguity, and a handler cannot catch it. */
+  private T decodeContent(byte[] content, boolean isMarked) {
+    return CodecScope.runDecoding(
+        isMarked && stateJson == null ? null : error -> {},
+        () ->
+            stateJson == null
+                ? current.decode(content)
+                : stateJson.decodeFormat1(content, isMarked));
   }
 }

@@ -1,0 +1,172 @@
+package dev.dockslip.api.dialect;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.DeserializationProblemHandler;
+import tools.jackson.databind.deser.SettableBeanProperty;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+
+/**
+ * Reads an absent property from an unknown one whose name differs only in case and separators, or
+ * is that of its field. That needs buffering, so a first decoding only detects such names.
+ */
+public final class NameSpellings extends ValueDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  /** By class, the normalized names that any of its deserializers has a property for. */
+  private static final ClassValue<Set<String>> KNOWN_NAMES =
+      new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> type) {
+          return ConcurrentHashMap.newKeySet();
+        }
+      };
+
+  private final boolean renamesProperties;
+
+  /** Without {@code renamesProperties}, it only prepares for {@link #createDetector}. */
+  public NameSpellings(boolean renamesProperties) {
+    this.renamesProperties = renamesProperties;
+  }
+
+  /** Returns a handler that runs {@code listener} if it skips a name that might be renamed. */
+  public static DeserializationProblemHandler createDetector(Runnable listener) {
+    return new DeserializationProblemHandler() {
+      @Override
+      public boolean handleUnknownProperty(
+          DeserializationContext context,
+          JsonParser parser,
+          ValueDeserializer<?> deserializer,
+          Object beanOrClass,
+          String name) {
+        if (KNOWN_NAMES.get(deserializer.handledType()).contains(normalizeName(name))) {
+          listener.run();
+        }
+        return false;
+      }
+    };
+  }
+
+  /**
+   * Returns {@code name} in lower case, without the separators between its words. Those at its ends
+   * or between digits stay, as in {@code _id}, {@code A-} and {@code 1-2}.
+   */
+  static String normalizeName(String name) {
+    StringBuilder normalized = new StringBuilder(name.length());
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      boolean isSeparator =
+          (character == '_' || character == '-' || character == ' ')
+              && index > 0
+              && index < name.length() - 1
+              && !(Character.isDigit(name.charAt(index - 1))
+                  && Character.isDigit(name.charAt(index + 1)));
+      if (!isSeparator) {
+        normalized.append(Character.toLowerCase(character));
+      }
+    }
+    return normalized.toString();
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    BeanDeserializerBase bean = findBean(deserializer);
+    if (bean == null || bean.hasAnySetter()) {
+      return deserializer;
+    }
+    Map<String, Set<String>> propertiesBySpelling = new HashMap<>();
+    for (BeanPropertyDefinition property : description.get().findProperties()) {
+      Set<String> spellings = new HashSet<>(Set.of(property.getName()));
+      // Earlier releases ignored other libraries' names, and wrote that of the field.
+      JsonProperty declared = property.getPrimaryMember() == null ? null : property.getPrimaryMember().getAnnotation(JsonProperty.class);
+if (declared == null || declared.value().isEmpty()) {
+        spellings.add(property.getInternalName());
+        spellings.add(property.hasField() ? property.getField().getName() : property.getName());
+      }
+      for (String spelling : spellings) {
+        propertiesBySpelling
+            .computeIfAbsent(normalizeName(spelling), unused -> new HashSet<>())
+            .add(property.getName());
+      }
+    }
+    KNOWN_NAMES.get(bean.handledType()).addAll(propertiesBySpelling.keySet());
+    return renamesProperties
+        ? new Deserializer(
+            deserializer, propertiesBySpelling, description.get().getIgnoredPropertyNames())
+        : deserializer;
+  }
+
+  private static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
+    if (deserializer instanceof DelegatingDeserializer) {
+      return findBean(deserializer.getDelegatee());
+    }
+    return deserializer instanceof BeanDeserializerBase bean ? bean : null;
+  }
+
+  private static final class Deserializer extends DelegatingDeserializer {
+    private final Map<String, Set<String>> propertiesBySpelling;
+    private final Set<String> ignoredNames;
+
+    Deserializer(
+        ValueDeserializer<?> delegate,
+        Map<String, Set<String>> propertiesBySpelling,
+        Set<String> ignoredNames) {
+      super(delegate);
+      this.propertiesBySpelling = propertiesBySpelling;
+      this.ignoredNames = ignoredNames;
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new Deserializer(delegate, propertiesBySpelling, ignoredNames);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      BeanDeserializerBase bean = findBean(_delegatee);
+      BufferedObject object = bean == null ? null : BufferedObject.readObject(parser, context);
+      if (bean == null || object == null) {
+        return super.deserialize(parser, context);
+      }
+      Set<String> unknownNames = new HashSet<>(object.getNames());
+      unknownNames.removeAll(ignoredNames);
+      Set<String> absentNames = new HashSet<>();
+      for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
+        unknownNames.remove(property.getName());
+        property
+            .findAliases(context.getConfig())
+            .forEach(alias -> unknownNames.remove(alias.getSimpleName()));
+        if (!object.hasProperty(property, context.getConfig())) {
+          absentNames.add(property.getName());
+        }
+      }
+      Map<String, String> newNames = new HashMap<>();
+      for (String name : unknownNames) {
+        for (String target : propertiesBySpelling.getOrDefault(normalizeName(name), Set.of())) {
+          if (absentNames.contains(target)
+              && (newNames.containsValue(target) || newNames.put(name, target) != null)) {
+            context.reportInputMismatch(
+                this, "property \"%s\" is absent, and its other spellings are ambiguous", target);
+          }
+        }
+      }
+      return super.deserialize(object.createParser(context, newNames), context);
+    }
+  }
+}
