@@ -70,7 +70,8 @@ public final class AbsentProperties extends ValueDeserializerModifier {
       ValueDeserializer<?> deserializer) {
     Class<?> type = description.getBeanClass();
     if (!(deserializer instanceof BeanDeserializer bean)
-        || type.isInterface() || DeclarationCheck.isPlatformClass(type)) {
+        || type.isInterface()
+        || DeclarationCheck.isPlatformClass(type)) {
       return deserializer;
     }
     boolean isAllocated = isAllocator.test(bean.getValueInstantiator());

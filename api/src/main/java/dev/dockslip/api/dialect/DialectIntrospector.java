@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonPOJOBuilder;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
@@ -51,7 +52,7 @@ public class DialectIntrospector extends JacksonAnnotationIntrospector {
   private static boolean appliesToState(Annotated element, Class<?> type) {
     return type == JsonAlias.class
         || type == JsonPOJOBuilder.class
-        || (type == JsonDeserialize.class
+        || ((type == JsonDeserialize.class || type == JsonSerialize.class)
             && element instanceof AnnotatedClass
             && Modifier.isAbstract(element.getRawType().getModifiers())
             && !element.getRawType().isSealed());

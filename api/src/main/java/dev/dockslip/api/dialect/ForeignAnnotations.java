@@ -42,6 +42,9 @@ public final class ForeignAnnotations {
   private static final List<String> LIBRARIES =
       List.of(JACKSON_2, GSON, JSON_B, MOSHI, KOTLINX, FASTJSON, JACKSON_1);
 
+  /** Its names are for XML, and only some programs use them for JSON too. */
+  private static final String JAXB = "jakarta.xml.bind.annotation.";
+
   private static final List<Translation> TRANSLATIONS =
       List.of(
           new Translation(GSON + "SerializedName", "value", JsonProperty.class, "value"),
@@ -54,6 +57,9 @@ public final class ForeignAnnotations {
           new Translation(FASTJSON + "JSONField", "alternateNames", JsonAlias.class, "value"),
           new Translation(
               JACKSON_1 + "annotate.JsonProperty", "value", JsonProperty.class, "value"),
+          new Translation(JAXB + "XmlElement", "name", JsonAlias.class, "value"),
+          new Translation(JAXB + "XmlAttribute", "name", JsonAlias.class, "value"),
+          new Translation(JAXB + "XmlEnumValue", "value", JsonAlias.class, "value"),
           translateJackson2(JsonNaming.class, "value"),
           translateJackson2(JsonDeserialize.class, "as"),
           translateJackson2(JsonDeserialize.class, "keyAs"),
@@ -83,6 +89,8 @@ public final class ForeignAnnotations {
           Map.entry(MOSHI + "JsonClass", Set.of("generateAdapter")),
           Map.entry(KOTLINX + "EncodeDefault", Set.of("mode")),
           Map.entry(KOTLINX + "Required", Set.of()),
+          Map.entry(KOTLINX + "Transient", Set.of()),
+          Map.entry(JSON_B + "JsonbTransient", Set.of()),
           Map.entry(KOTLINX + "Serializable", Set.of()),
           Map.entry(FASTJSON + "JSONField", Set.of("ordinal")),
           Map.entry(JACKSON_1 + "annotate.JsonIgnoreProperties", Set.of("ignoreUnknown")));
@@ -118,9 +126,7 @@ public final class ForeignAnnotations {
         if (translation.target == type && translation.source.equals(getName(annotation))) {
           Object value = readSetAttributes(annotation).get(translation.sourceAttribute);
           if (value != null && !isUnsupportedStrategy(translation, value)) {
-            values.putIfAbsent(
-                translation.targetAttribute,
-                type == JsonNaming.class ? findStrategy(value) : value);
+            values.putIfAbsent(translation.targetAttribute, convertValue(type, value));
           }
         }
       }
@@ -166,13 +172,20 @@ public final class ForeignAnnotations {
     return new Translation(JACKSON_2 + target.getSimpleName(), attribute, target, attribute);
   }
 
-  /** Gives the earlier packages of JSON-B and fastjson the names of their successors. */
+  /** Gives the earlier packages of Jakarta EE and fastjson the names of their successors. */
   private static String getName(Annotation annotation) {
     return annotation
         .annotationType()
         .getName()
-        .replace("javax.json.", "jakarta.json.")
+        .replace("javax.", "jakarta.")
         .replace(".fastjson.", ".fastjson2.");
+  }
+
+  private static Object convertValue(Class<?> target, Object value) {
+    if (target == JsonAlias.class && value instanceof String name) {
+      return new String[] {name};
+    }
+    return target == JsonNaming.class ? findStrategy(value) : value;
   }
 
   private static boolean isUnsupportedStrategy(Translation translation, Object value) {

@@ -94,8 +94,11 @@ public final class NameSpellings extends ValueDeserializerModifier {
     for (BeanPropertyDefinition property : description.get().findProperties()) {
       Set<String> spellings = new HashSet<>(Set.of(property.getName()));
       // Earlier releases ignored other libraries' names, and wrote that of the field.
-      JsonProperty declared = property.getPrimaryMember() == null ? null : property.getPrimaryMember().getAnnotation(JsonProperty.class);
-if (declared == null || declared.value().isEmpty()) {
+      JsonProperty declared =
+          property.getPrimaryMember() == null
+              ? null
+              : property.getPrimaryMember().getAnnotation(JsonProperty.class);
+      if (declared == null || declared.value().isEmpty()) {
         spellings.add(property.getInternalName());
         spellings.add(property.hasField() ? property.getField().getName() : property.getName());
       }

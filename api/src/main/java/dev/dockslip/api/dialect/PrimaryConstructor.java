@@ -31,15 +31,9 @@ public record PrimaryConstructor(Constructor<?> constructor, List<Field> fields)
       new ClassValue<>() {
         @Override
         protected Optional<PrimaryConstructor> computeValue(Class<?> type) {
-          List<Field> fields = listInstanceFields(type);
           return Arrays.stream(type.getDeclaredConstructors())
               .filter(candidate -> !candidate.isSynthetic())
-              .filter(candidate -> candidate.getParameterCount() <= fields.size())
-              .map(
-                  candidate ->
-                      new PrimaryConstructor(
-                          candidate, fields.subList(0, candidate.getParameterCount())))
-              .filter(primary -> primary.startsWithFields(primary.constructor))
+              .flatMap(candidate -> matchFields(candidate).stream())
               .max(Comparator.comparingInt(primary -> primary.fields.size()));
         }
       };
@@ -113,11 +107,6 @@ public record PrimaryConstructor(Constructor<?> constructor, List<Field> fields)
         .toList();
   }
 
-  /** Returns whether the constructor takes every field, so that none has an initializer. */
-  public boolean takesAllFields() {
-    return fields.size() == listInstanceFields(constructor.getDeclaringClass()).size();
-  }
-
   boolean hasJsonAnnotations() {
     return listInstanceFields(constructor.getDeclaringClass()).stream()
         .flatMap(PrimaryConstructor::streamPropertyAnnotations)
@@ -161,6 +150,29 @@ public record PrimaryConstructor(Constructor<?> constructor, List<Field> fields)
                     each.getParameterTypes()[each.getParameterCount() - 1]
                         .getName()
                         .equals(KOTLIN_MARKER)));
+  }
+
+  /** Outside Kotlin, the parameters may also have another order if their types tell them apart. */
+  private static Optional<PrimaryConstructor> matchFields(Constructor<?> candidate) {
+    List<Field> fields = listInstanceFields(candidate.getDeclaringClass());
+    PrimaryConstructor inOrder =
+        new PrimaryConstructor(
+            candidate, fields.subList(0, Math.min(fields.size(), candidate.getParameterCount())));
+    if (candidate.getParameterCount() <= fields.size() && inOrder.startsWithFields(candidate)) {
+      return Optional.of(inOrder);
+    }
+    List<Field> matches = new ArrayList<>();
+    for (Class<?> parameterType : candidate.getParameterTypes()) {
+      List<Field> options =
+          fields.stream().filter(field -> field.getType() == parameterType).toList();
+      if (options.size() != 1
+          || matches.containsAll(options)
+          || isKotlinClass(candidate.getDeclaringClass())) {
+        return Optional.empty();
+      }
+      matches.addAll(options);
+    }
+    return Optional.of(new PrimaryConstructor(candidate, matches));
   }
 
   private boolean startsWithFields(Constructor<?> candidate) {

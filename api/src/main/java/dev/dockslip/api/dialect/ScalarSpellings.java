@@ -22,11 +22,13 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.util.TokenBuffer;
 
 /** Reads a scalar that Jackson rejects, if it has only one possible meaning. */
@@ -132,6 +134,36 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
         });
   }
 
+  /** Fails if several keys of a map stand for one enum constant, such as the default. */
+  @Override
+  public ValueDeserializer<?> modifyMapDeserializer(
+      DeserializationConfig config,
+      MapType type,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    return type.getKeyType().isEnumType() ? new MergeCheck(deserializer) : deserializer;
+  }
+
+  /** Reads an enum's map key like its value. */
+  @Override
+  public KeyDeserializer modifyKeyDeserializer(
+      DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+    return !type.isEnumType()
+        ? deserializer
+        : new KeyDeserializer() {
+          @Override
+          public Object deserializeKey(String key, DeserializationContext context) {
+            try {
+              return deserializer.deserializeKey(key, context);
+            } catch (JacksonException rejection) {
+              TokenBuffer tokens = TokenBuffer.forGeneration();
+              tokens.writeString(key);
+              return context.readValue(tokens.asParserOnFirstToken(context), type);
+            }
+          }
+        };
+  }
+
   private static @Nullable Object readInteger(
       JsonParser parser, DeserializationContext context, ValueDeserializer<?> deserializer) {
     String text = parser.getString().strip();
@@ -189,6 +221,29 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
         }
         return value;
       }
+    }
+  }
+
+  private static final class MergeCheck extends DelegatingDeserializer {
+    MergeCheck(ValueDeserializer<?> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new MergeCheck(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      BufferedObject object = BufferedObject.readObject(parser, context);
+      Object value =
+          super.deserialize(object == null ? parser : object.createParser(context), context);
+      return object != null
+              && value instanceof Map<?, ?> map
+              && map.size() < object.getNames().size()
+          ? context.reportInputMismatch(this, "several keys stand for the same enum constant")
+          : value;
     }
   }
 }

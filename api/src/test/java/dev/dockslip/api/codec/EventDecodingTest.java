@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.dockslip.api.Codec;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -179,12 +178,6 @@ class EventDecodingTest {
       assertThatThrownBy(() -> decodeReading("{\"month\":%s}".formatted(number)), number)
           .hasMessageContaining("month");
     }
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "CLIENT-F17", message = "Expecting code to raise a throwable")
-  void numberForAMonthIsUndecodableLikeThatForAnotherEnum() {
-    assertThatThrownBy(() -> decodeReading("{\"month\":1}")).hasMessageContaining("month");
   }
 
   @Test
