@@ -61,7 +61,8 @@ public final class StateReader {
   public <V> CompletableFuture<MapPage<V>> readMapPage(
       KeyType<?> keyType, String key, MapState<V> map, String firstEntryKey, int limit) {
     return readEntries(keyType.name(), key, map.name(), firstEntryKey, limit)
-        .thenApply(page -> decodePage(page, map.valueCodec()::decode));
+        .thenApply(
+            page -> decodePage(page, VersionedCodec.fromCodec(map.valueCodec())::decodeStored));
   }
 
   /** Like {@link #readMapPage}, with each value as the codec of its version encodes it. */
@@ -98,7 +99,7 @@ public final class StateReader {
     return values.stream()
         .filter(value -> value.name().equals(name))
         .findFirst()
-        .map(value -> codec.decode(value.value()));
+        .map(value -> VersionedCodec.fromCodec(codec).decodeStored(value.value()));
   }
 
   private static <V> MapPage<V> decodePage(Response.MapEntries page, Function<byte[], V> decoder) {

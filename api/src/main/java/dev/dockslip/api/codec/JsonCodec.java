@@ -170,18 +170,22 @@ public final class JsonCodec<T> implements Codec<T> {
 
   /**
    * Returns whether data format 1 could have written {@code recorded} for the value that this codec
-   * has written as {@code bytes}. It did not sort sets.
+   * has written as {@code replayed}, possibly as a version of state. It did not sort sets.
    *
    * @param ignoresDeclaredOrder whether a map or set whose type has an order may differ in it too
    */
-  public boolean matchesFormat1(byte[] bytes, byte[] recorded, boolean ignoresDeclaredOrder) {
+  public boolean matchesFormat1(byte[] replayed, byte[] recorded, boolean ignoresDeclaredOrder) {
     try {
-      T value = decode(bytes);
-      return Arrays.equals(encode(value), bytes)
-          && Format1Requests.listPaths(recorded).containsAll(Format1Requests.listPaths(bytes))
+      VersionEnvelope current = VersionEnvelope.parseBytes(replayed);
+      VersionEnvelope earlier = VersionEnvelope.parseBytes(recorded);
+      T value = decode(current.content());
+      return current.version() == earlier.version()
+          && Arrays.equals(writeValue(writer, value), current.content())
+          && Format1Requests.listPaths(recorded).containsAll(Format1Requests.listPaths(replayed))
           && (ignoresDeclaredOrder
-              ? Format1Requests.matchesRequest(type, value, recorded)
-              : Format1Requests.matchesWithoutLoss(type, value, bytes, recorded));
+              ? Format1Requests.matchesRequest(type, value, earlier.content())
+              : Format1Requests.matchesWithoutLoss(
+                  type, value, current.content(), earlier.content()));
     } catch (RuntimeException otherCodec) {
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.dockslip.api.dialect;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
@@ -74,6 +75,23 @@ public final class DeclarationCheck {
     DeclarationCheck check = new DeclarationCheck(false);
     check.visitType(TYPES.constructType(type), type.getSimpleName());
     return check.classes;
+  }
+
+  /**
+   * Returns whether an annotation that Jackson 3 alone would ignore names a part of {@code type}.
+   */
+  public static boolean hasForeignNames(Class<?> type) {
+    return Stream.of(
+                new AnnotatedElement[] {type}, type.getDeclaredFields(), type.getDeclaredMethods())
+            .flatMap(Arrays::stream)
+            .flatMap(element -> Arrays.stream(element.getAnnotations()))
+            .anyMatch(ForeignAnnotations::declaresName)
+        || Arrays.stream(type.getDeclaredFields())
+            .flatMap(PrimaryConstructor::streamPropertyAnnotations)
+            .anyMatch(
+                annotation ->
+                    annotation instanceof JsonProperty
+                        || ForeignAnnotations.declaresName(annotation));
   }
 
   /** Returns whether {@code type} belongs to the JDK, whose fields are internal. */

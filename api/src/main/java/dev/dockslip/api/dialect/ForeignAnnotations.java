@@ -140,6 +140,15 @@ public final class ForeignAnnotations {
         || LIBRARIES.stream().anyMatch(getName(annotation)::startsWith);
   }
 
+  static boolean declaresName(Annotation annotation) {
+    return TRANSLATIONS.stream()
+        .anyMatch(
+            translation ->
+                translation.source.equals(getName(annotation))
+                    && (translation.target == JsonProperty.class
+                        || translation.target == JsonNaming.class));
+  }
+
   /** Returns the part of {@code annotation} that would be ignored silently, or null. */
   static @Nullable String findUnsupportedPart(Annotation annotation) {
     String name = getName(annotation);

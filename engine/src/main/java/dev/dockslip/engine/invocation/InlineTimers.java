@@ -33,7 +33,7 @@ final class InlineTimers {
     int startOffset = reader.getOffset();
     for (int index = 0; index < count; index++) {
       reader.skip(reader.readVarintAsInt());
-      dueTimes[index] = reader.readVarint();
+      dueTimes[index] = reader.readVarint() & ~Trigger.Timer.PAYLOAD_MARK;
       reader.skip(reader.readVarintAsInt());
       offsets[index + 1] = reader.getOffset() - startOffset;
     }

@@ -19,6 +19,7 @@ import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.api.codec.RepeatedProperties;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
@@ -33,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -205,7 +207,12 @@ public final class InvocationContext implements Context {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
       }
-      dispatchTrigger(binding, decodedEvent);
+      runDecoding(
+          invocation.trigger().isLegacy(),
+          () -> {
+            dispatchTrigger(binding, decodedEvent);
+            return effects;
+          });
       guard.checkActive();
       calls.checkFullyReplayed();
       checkEffectSize();
@@ -247,6 +254,19 @@ public final class InvocationContext implements Context {
                   result.refusalStatus(),
                   result.payload().clone()));
     }
+  }
+
+  /** A legacy payload with two readings pauses the key, whatever the handler catches. */
+  private <R> R runDecoding(boolean isLegacy, Supplier<R> action) {
+    return CodecScope.runDecoding(isLegacy ? this::abortAsAmbiguous : null, action);
+  }
+
+  private void abortAsAmbiguous(String error) {
+    throw guard.abortWithPause("a stored payload has two readings: " + error, null);
+  }
+
+  private <R> R decodeResponse(CallResult result, Service<?, R> service) {
+    return runDecoding(calls.isLastResultLegacy(), () -> result.decodeResponse(service));
   }
 
   private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
@@ -322,14 +342,14 @@ public final class InvocationContext implements Context {
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded), service);
   }
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
       throws CallTimeoutException {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded, maxWait).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded, maxWait), service);
   }
 
   @Override

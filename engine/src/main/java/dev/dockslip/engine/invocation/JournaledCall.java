@@ -9,27 +9,38 @@ import org.jspecify.annotations.Nullable;
  * A synchronous call of an invocation.
  *
  * @param result null while the call is open, and if the wait for it has timed out
+ * @param isLegacy whether a release before data format 4 has stored the result
  */
 public record JournaledCall(
-    CallRequest request, AttemptResult.@Nullable Definite result, boolean hasWaitTimedOut) {
+    CallRequest request,
+    AttemptResult.@Nullable Definite result,
+    boolean hasWaitTimedOut,
+    boolean isLegacy) {
   /** The ordinal is stored. */
   private enum State {
     OPEN,
-    FINISHED,
-    WAIT_TIMED_OUT
+    FINISHED_IN_FORMAT_3,
+    WAIT_TIMED_OUT,
+    FINISHED
   }
 
   private static final State[] STATES = State.values();
+
+  public JournaledCall(
+      CallRequest request, AttemptResult.@Nullable Definite result, boolean hasWaitTimedOut) {
+    this(request, result, hasWaitTimedOut, /* isLegacy= */ false);
+  }
 
   static JournaledCall readFrom(ByteReader reader) {
     CallRequest request = CallRequest.readFrom(reader);
     State state = reader.readEnum(STATES);
     return new JournaledCall(
         request,
-        state == State.FINISHED
+        state == State.FINISHED || state == State.FINISHED_IN_FORMAT_3
             ? new AttemptResult.Definite(reader.readVarintAsSignedInt(), reader.readBytes())
             : null,
-        state == State.WAIT_TIMED_OUT);
+        state == State.WAIT_TIMED_OUT,
+        state == State.FINISHED_IN_FORMAT_3);
   }
 
   /** Returns whether the call has succeeded, or has an unknown outcome. */
@@ -47,7 +58,7 @@ public record JournaledCall(
     if (result == null) {
       writer.writeEnum(hasWaitTimedOut ? State.WAIT_TIMED_OUT : State.OPEN);
     } else {
-      writer.writeEnum(State.FINISHED);
+      writer.writeEnum(isLegacy ? State.FINISHED_IN_FORMAT_3 : State.FINISHED);
       writer.writeVarint(result.refusalStatus()).writeBytes(result.body());
     }
   }

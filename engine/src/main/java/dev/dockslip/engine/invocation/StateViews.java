@@ -14,6 +14,7 @@ import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -159,7 +160,9 @@ final class StateViews {
                 + MAX_DUE_TIME);
       }
       long roundedUpMillis = dueTime.plusNanos(999_999).toEpochMilli();
-      data.setTimer(new Trigger.Timer(name, roundedUpMillis, payload));
+      Trigger trigger = invocation.trigger();
+      boolean isLegacy = trigger.isLegacy() && Arrays.equals(payload, trigger.payload());
+      data.setTimer(new Trigger.Timer(name, roundedUpMillis, payload, isLegacy));
       checkEffectSize.run();
     }
   }

@@ -16,6 +16,11 @@ public sealed interface Trigger {
     return null;
   }
 
+  /** Returns whether a release before data format 4 has stored the payload. */
+  default boolean isLegacy() {
+    return false;
+  }
+
   /** Returns a short description for operators. */
   String describe();
 
@@ -24,12 +29,13 @@ public sealed interface Trigger {
   static Trigger readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Event.TAG ->
+      case Event.FORMAT_3_TAG, Event.TAG ->
           new Event(
               reader.readString(),
               reader.readVarint(),
               reader.readBytes(),
-              TraceContext.readNullable(reader));
+              TraceContext.readNullable(reader),
+              tag == Event.FORMAT_3_TAG);
       case Timer.TAG -> Timer.readFields(reader);
       case AsyncResult.TAG ->
           new AsyncResult(
@@ -44,9 +50,19 @@ public sealed interface Trigger {
 
   /** An event at {@code position} of a client's producer, or of another partition's outbox. */
   record Event(
-      String producerId, long position, byte[] payload, @Nullable TraceContext traceContext)
+      String producerId,
+      long position,
+      byte[] payload,
+      @Nullable TraceContext traceContext,
+      boolean isLegacy)
       implements Trigger {
-    private static final int TAG = 0;
+    private static final int FORMAT_3_TAG = 0;
+    private static final int TAG = 4;
+
+    public Event(
+        String producerId, long position, byte[] payload, @Nullable TraceContext traceContext) {
+      this(producerId, position, payload, traceContext, /* isLegacy= */ false);
+    }
 
     @Override
     public String describe() {
@@ -55,21 +71,40 @@ public sealed interface Trigger {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeString(producerId).writeVarint(position).writeBytes(payload);
+      writer
+          .writeByte(isLegacy ? FORMAT_3_TAG : TAG)
+          .writeString(producerId)
+          .writeVarint(position)
+          .writeBytes(payload);
       TraceContext.writeNullable(traceContext, writer);
     }
   }
 
   /** A named timer, ordered by due time and then by name. */
-  record Timer(String name, long dueTime, byte[] payload) implements Trigger {
+  record Timer(String name, long dueTime, byte[] payload, boolean isLegacy) implements Trigger {
+    /** Set in the stored due time, which is below it, if data format 4 has written a payload. */
+    static final long PAYLOAD_MARK = 1L << 48;
+
     private static final int TAG = 1;
 
+    public Timer(String name, long dueTime, byte[] payload) {
+      this(name, dueTime, payload, /* isLegacy= */ false);
+    }
+
     static Timer readFields(ByteReader reader) {
-      return new Timer(reader.readString(), reader.readVarint(), reader.readBytes());
+      String name = reader.readString();
+      long markedTime = reader.readVarint();
+      byte[] payload = reader.readBytes();
+      return new Timer(
+          name,
+          markedTime & ~PAYLOAD_MARK,
+          payload,
+          payload.length > 0 && (markedTime & PAYLOAD_MARK) == 0);
     }
 
     void writeFields(ByteWriter writer) {
-      writer.writeString(name).writeVarint(dueTime).writeBytes(payload);
+      long mark = payload.length == 0 || isLegacy ? 0 : PAYLOAD_MARK;
+      writer.writeString(name).writeVarint(dueTime | mark).writeBytes(payload);
     }
 
     @Override

@@ -22,31 +22,38 @@ public enum Aspect {
   MESSAGES,
   REPLY;
 
+  /** One call, change or output of a record. */
+  record Element(String label, byte @Nullable [] payload) {
+    String formatLine() {
+      return label + formatSuffix(payload);
+    }
+  }
+
   /** Returns one line per element of this part of {@code record}. Equal lines mean equal bytes. */
   public List<String> describeElements(JournalRecord record) {
-    Stream<String> lines =
-        switch (this) {
-          case OUTCOME ->
-              record.error().isEmpty() ? Stream.empty() : Stream.of("failed: " + record.error());
-          case CALLS -> record.calls().stream().map(Aspect::describeCall);
-          case STATE -> record.stateChanges().stream().map(Aspect::describeStateChange);
-          case TIMERS -> record.timerChanges().stream().map(Aspect::describeTimerChange);
-          case EMITS ->
-              record.emits().stream()
-                  .map(emit -> "emit to " + emit.output() + formatSuffix(emit.payload()));
-          case MESSAGES ->
-              record.messages().stream()
-                  .map(
-                      message ->
-                          "send to "
-                              + message.keyType()
-                              + "/"
-                              + message.key()
-                              + formatSuffix(message.payload()));
-          case REPLY ->
-              Stream.ofNullable(record.reply()).map(reply -> "reply" + formatSuffix(reply));
-        };
-    return lines.toList();
+    return streamElements(record).map(Element::formatLine).toList();
+  }
+
+  Stream<Element> streamElements(JournalRecord record) {
+    return switch (this) {
+      case OUTCOME ->
+          record.error().isEmpty()
+              ? Stream.empty()
+              : Stream.of(new Element("failed: " + record.error(), null));
+      case CALLS -> record.calls().stream().map(Aspect::convertCall);
+      case STATE -> record.stateChanges().stream().map(Aspect::convertStateChange);
+      case TIMERS -> record.timerChanges().stream().map(Aspect::convertTimerChange);
+      case EMITS ->
+          record.emits().stream()
+              .map(emit -> new Element("emit to " + emit.output(), emit.payload()));
+      case MESSAGES ->
+          record.messages().stream()
+              .map(
+                  message ->
+                      new Element(
+                          "send to " + message.keyType() + "/" + message.key(), message.payload()));
+      case REPLY -> Stream.ofNullable(record.reply()).map(reply -> new Element("reply", reply));
+    };
   }
 
   /** Describes the input of an invocation. */
@@ -65,6 +72,10 @@ public enum Aspect {
   }
 
   public static String describeStateChange(JournalRecord.StateChange change) {
+    return convertStateChange(change).formatLine();
+  }
+
+  private static Element convertStateChange(JournalRecord.StateChange change) {
     String entry = change.name() + "[" + change.entryKey() + "]";
     String action =
         switch (change.operation()) {
@@ -75,18 +86,24 @@ public enum Aspect {
           case CLEAR_MAP -> "clear map " + change.name();
           case DELETE_KEY -> "delete key";
         };
-    return action + formatSuffix(change.value());
+    return new Element(action, change.value());
   }
 
-  static String describeRequest(String callId, String name, String service, byte[] request) {
+  static String describeRequest(
+      String callId, String name, String service, byte @Nullable [] request) {
     return "call %s to %s (%s)%s".formatted(name, service, callId, formatSuffix(request));
   }
 
-  private static String describeCall(JournalRecord.Call call) {
-    String request = describeRequest(call.callId(), call.name(), call.service(), call.request());
+  private static Element convertCall(JournalRecord.Call call) {
     return call.result() == null
-        ? "asynchronous " + request
-        : request + " -> " + describeResult(call.refusalStatus()) + formatSuffix(call.result());
+        ? new Element(
+            "asynchronous " + describeRequest(call.callId(), call.name(), call.service(), null),
+            call.request())
+        : new Element(
+            describeRequest(call.callId(), call.name(), call.service(), call.request())
+                + " -> "
+                + describeResult(call.refusalStatus()),
+            call.result());
   }
 
   private static String describeResult(int refusalStatus) {
@@ -97,14 +114,13 @@ public enum Aspect {
     };
   }
 
-  private static String describeTimerChange(JournalRecord.TimerChange change) {
+  private static Element convertTimerChange(JournalRecord.TimerChange change) {
     return change.cancelled()
-        ? "cancel timer " + change.name()
-        : "set timer %s to %s%s"
-            .formatted(
-                change.name(),
-                Instant.ofEpochMilli(change.dueTimeMillis()),
-                formatSuffix(change.payload()));
+        ? new Element("cancel timer " + change.name(), null)
+        : new Element(
+            "set timer %s to %s"
+                .formatted(change.name(), Instant.ofEpochMilli(change.dueTimeMillis())),
+            change.payload());
   }
 
   /** Returns a separator and {@code payload} as text, or nothing if it is absent or empty. */

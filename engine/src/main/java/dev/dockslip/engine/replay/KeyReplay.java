@@ -1,7 +1,7 @@
 package dev.dockslip.engine.replay;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.codec.VersionedCodec;
+import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.engine.history.StoredRecord;
 import dev.dockslip.engine.invocation.AsyncCallId;
 import dev.dockslip.engine.invocation.CallRequest;
@@ -60,6 +60,7 @@ public final class KeyReplay {
   private int matchedCount;
   private int unknownStateCount;
   private int skippedCount;
+  private int reorderedCount;
 
   private KeyReplay(InvocationEnvironment environment, KeyId keyId) {
     this.environment = environment;
@@ -85,7 +86,11 @@ public final class KeyReplay {
       replay.previous = record;
     }
     return new ReplayResult(
-        replay.matchedCount, replay.unknownStateCount, replay.skippedCount, difference);
+        replay.matchedCount,
+        replay.unknownStateCount,
+        replay.skippedCount,
+        replay.reorderedCount,
+        difference);
   }
 
   private ReplayResult.@Nullable Difference checkRecord(StoredRecord record) {
@@ -116,12 +121,13 @@ public final class KeyReplay {
     context.matchCallIdFormat(record.effects().asyncCalls);
     context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);
-    RunResult result = context.runHandler(null);
+    SetOrders orders = new SetOrders(invocation.trigger().isLegacy());
+    RunResult result = CodecScope.runObserved(orders::addCodec, () -> context.runHandler(null));
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;
     }
-    ReplayResult.Difference difference = compareRun(record, result, data);
+    ReplayResult.Difference difference = compareRun(record, result, data, orders);
     if (!record.error().isEmpty()
         && !invocation.calls().isEmpty()
         && !context.getAsyncCallIds().isEmpty()) {
@@ -137,7 +143,11 @@ public final class KeyReplay {
         asyncCallIdsByDeadLetter.put(invocation.id(), context.getAsyncCallIds());
       }
     }
-    matchedCount += difference == null ? 1 : 0;
+    if (difference == null && orders.hasFoundReordering()) {
+      reorderedCount++;
+    } else if (difference == null) {
+      matchedCount++;
+    }
     return difference;
   }
 
@@ -148,8 +158,8 @@ public final class KeyReplay {
   }
 
   private ReplayResult.@Nullable Difference compareRun(
-      StoredRecord record, RunResult result, KeyData data) {
-    JournalRecord recorded = describeRecord(record);
+      StoredRecord record, RunResult result, KeyData data, SetOrders orders) {
+    JournalRecord recorded = describeRecord(record, orders);
     String recordedOutcome = record.error().isEmpty() ? "returned" : "failed: " + record.error();
     return switch (result) {
       case RunResult.Suspended(CallRequest call, _) ->
@@ -176,19 +186,21 @@ public final class KeyReplay {
       case RunResult.Succeeded _ when !record.error().isEmpty() ->
           createDifference(recorded, Aspect.OUTCOME, recordedOutcome, "returned");
       case RunResult.Succeeded(Effects effects) ->
-          compareRecords(recorded, describeRecord(createRecord(record, data, effects)));
+          compareRecords(
+              recorded, describeRecord(createRecord(record, data, effects), orders), orders);
     };
   }
 
-  private JournalRecord describeRecord(StoredRecord record) {
+  private JournalRecord describeRecord(StoredRecord record, SetOrders orders) {
     JournalRecord described =
         NetTimerChanges.removeRedundantChanges(
             removeRedundantDeletions(record).describe(keyId, previous), loadPreviousData());
-    return StateValues.convertValues(
-        described.withChanges(
-            described.stateChanges().stream().map(migrations::migrateChange).toList(),
-            described.timerChanges()),
-        VersionedCodec::unpackValue);
+    return orders.removeReorderings(
+        StateValues.convertValues(
+            described.withChanges(
+                described.stateChanges().stream().map(migrations::migrateChange).toList(),
+                described.timerChanges()),
+            orders::unpackValue));
   }
 
   /**
@@ -227,15 +239,18 @@ public final class KeyReplay {
   }
 
   private static ReplayResult.@Nullable Difference compareRecords(
-      JournalRecord recorded, JournalRecord replayed) {
+      JournalRecord recorded, JournalRecord replayed, SetOrders orders) {
+    Aspect.Element missing = new Aspect.Element(NO_ELEMENT, null);
     for (Aspect aspect : Aspect.values()) {
-      Iterator<String> recordedLines = aspect.describeElements(recorded).iterator();
-      Iterator<String> replayedLines = aspect.describeElements(replayed).iterator();
-      while (recordedLines.hasNext() || replayedLines.hasNext()) {
-        String recordedLine = recordedLines.hasNext() ? recordedLines.next() : NO_ELEMENT;
-        String replayedLine = replayedLines.hasNext() ? replayedLines.next() : NO_ELEMENT;
-        if (!recordedLine.equals(replayedLine)) {
-          return createDifference(recorded, aspect, recordedLine, replayedLine);
+      Iterator<Aspect.Element> recordedElements = aspect.streamElements(recorded).iterator();
+      Iterator<Aspect.Element> replayedElements = aspect.streamElements(replayed).iterator();
+      while (recordedElements.hasNext() || replayedElements.hasNext()) {
+        Aspect.Element expected = recordedElements.hasNext() ? recordedElements.next() : missing;
+        Aspect.Element actual = replayedElements.hasNext() ? replayedElements.next() : missing;
+        if (!expected.formatLine().equals(actual.formatLine())
+            && !(expected.label().equals(actual.label())
+                && orders.isReordering(aspect, expected.payload(), actual.payload()))) {
+          return createDifference(recorded, aspect, expected.formatLine(), actual.formatLine());
         }
       }
     }

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param unknownStateCount the records that could not be checked, because they depend on state that
  *     was last written before the oldest record
  * @param skippedCount the records of invocations that an operator skipped
+ * @param reorderedCount the records that could not be checked, because data format 1 may have
+ *     written a set or map in another order
  */
 public record ReplayResult(
-    int matchedCount, int unknownStateCount, int skippedCount, @Nullable Difference difference) {
+    int matchedCount,
+    int unknownStateCount,
+    int skippedCount,
+    int reorderedCount,
+    @Nullable Difference difference) {
   /** The first element of a record that the replay did not reproduce. */
   public record Difference(
       long invocationId,

@@ -44,6 +44,7 @@ public final class DockslipCommand {
           TailCommand.class,
           KeyCommands.class,
           ReplayCommand.class,
+          CheckValuesCommand.class,
           DeadLetterCommands.class,
           SubscriptionCommands.class,
           OutputCommands.class,

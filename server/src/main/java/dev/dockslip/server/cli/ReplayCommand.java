@@ -40,6 +40,7 @@ final class ReplayCommand extends AdminCommand {
       int matchedCount,
       int unknownStateCount,
       int skippedCount,
+      int reorderedCount,
       @Nullable Difference difference) {}
 
   record Result(int differingKeyCount, List<KeyResult> keys) {}
@@ -114,10 +115,11 @@ final class ReplayCommand extends AdminCommand {
     int matchedCount = results.stream().mapToInt(KeyResult::matchedCount).sum();
     int unknownStateCount = results.stream().mapToInt(KeyResult::unknownStateCount).sum();
     int skippedCount = results.stream().mapToInt(KeyResult::skippedCount).sum();
+    int reorderedCount = results.stream().mapToInt(KeyResult::reorderedCount).sum();
     if (matchedCount + differingKeyCount == 0) {
       throw new IllegalArgumentException(
-          "no record could be checked: %d depend on state that is no longer known, and %d were skipped by an operator"
-              .formatted(unknownStateCount, skippedCount));
+          "no record could be checked: %d depend on state that is no longer known, %d were skipped by an operator, and %d have a set in the order of data format 1"
+              .formatted(unknownStateCount, skippedCount, reorderedCount));
     }
     lines.add(
         "%d of %d keys differ; %d records match"
@@ -129,6 +131,11 @@ final class ReplayCommand extends AdminCommand {
     }
     if (skippedCount > 0) {
       lines.add("Not checked: %d records that an operator skipped".formatted(skippedCount));
+    }
+    if (reorderedCount > 0) {
+      lines.add(
+          "Not checked: %d records that differ only in the order of a set or map, which data format 1 did not sort"
+              .formatted(reorderedCount));
     }
     output.printResult(new Result(differingKeyCount, results), lines);
   }
@@ -146,6 +153,7 @@ final class ReplayCommand extends AdminCommand {
         result.matchedCount(),
         result.unknownStateCount(),
         result.skippedCount(),
+        result.reorderedCount(),
         difference == null
             ? null
             : new Difference(

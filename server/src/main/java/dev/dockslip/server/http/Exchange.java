@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.netty.BufferBudget;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,9 @@ final class Exchange {
   /** Null before the request is admitted, and once it has been refused or started. */
   private @Nullable BodyHandler bodyHandler;
 
+  /** Null unless the body is still arriving, and has to be decoded. */
+  private @Nullable EncodedBody encodedBody;
+
   private @Nullable ApiResponse response;
 
   Exchange(
@@ -74,6 +79,7 @@ final class Exchange {
       isCommand = match.route().isCommand();
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
+      encodedBody = EncodedBody.createIfEncoded(match.request());
       memory.reserveBytes(Math.max(OVERHEAD_BYTES, estimateHeadBytes(head)));
       concurrency = match.route().concurrency().apply(match.request());
       bodyHandler = match.route().handler().apply(match.request());
@@ -92,11 +98,14 @@ final class Exchange {
       return;
     }
     try {
-      int byteCount = content.content().readableBytes();
-      bodyBytes += byteCount;
-      checkBodySize(bodyBytes);
-      memory.reserveBytes(byteCount);
-      handler.addChunk(content.content());
+      EncodedBody encoded = encodedBody;
+      acceptChunk(content.content(), encoded == null ? handler::addChunk : encoded::addChunk);
+      if (encoded != null && content instanceof LastHttpContent) {
+        // The limit applies to the decoded body too.
+        encodedBody = null;
+        bodyBytes = 0;
+        encoded.decodeBody(chunk -> acceptChunk(chunk, handler::addChunk));
+      }
     } catch (RuntimeException exception) {
       failRequest(exception);
       return;
@@ -105,6 +114,13 @@ final class Exchange {
       memory.finishUpload();
       sequencer.addRequest(this);
     }
+  }
+
+  private void acceptChunk(ByteBuf chunk, Consumer<ByteBuf> receiver) {
+    bodyBytes += chunk.readableBytes();
+    checkBodySize(bodyBytes);
+    memory.reserveBytes(chunk.readableBytes());
+    receiver.accept(chunk);
   }
 
   /** Runs the complete request. Called by the sequencer. */
@@ -249,6 +265,7 @@ final class Exchange {
   private void completeRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
     releaseMemory();
     bodyHandler = null;
+    encodedBody = null;
     response =
         reserveResponse(
             failure == null ? requireNonNull(result) : Problem.fromFailure(failure).toResponse());

@@ -3,7 +3,6 @@ package dev.dockslip.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -132,12 +131,6 @@ final class RouteTable {
                   route.mediaTypes().isEmpty()
                       ? "no body"
                       : String.join(" or ", route.mediaTypes())));
-    }
-    if (head.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
-      throw new Problem(
-          ProblemType.UNSUPPORTED_MEDIA_TYPE,
-          "header Content-Encoding is '%s'; expected an uncompressed body"
-              .formatted(head.headers().get(HttpHeaderNames.CONTENT_ENCODING)));
     }
     return mediaType;
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
@@ -101,8 +102,12 @@ public final class ApiClient {
   }
 
   public Answer sendOnce(String method, String path, String body, String... headers) {
+    return sendBytes(method, path, body.getBytes(UTF_8), headers);
+  }
+
+  public Answer sendBytes(String method, String path, byte[] body, String... headers) {
     HttpRequest.Builder request =
-        startRequest(path).method(method, HttpRequest.BodyPublishers.ofString(body));
+        startRequest(path).method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     if (headers.length > 0) {
       request.headers(headers);
     }

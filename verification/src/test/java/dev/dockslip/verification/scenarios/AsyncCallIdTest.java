@@ -47,9 +47,9 @@ class AsyncCallIdTest extends RecoveryScenario {
 
     assertThat(readCount("key")).as("processed events").isEqualTo(3);
     assertThat(services.getRequests()).containsExactly(services.getCallIds().getLast(), "count 3");
-    assertThat(replayNewestRecords(6)).isEqualTo(new ReplayResult(6, 0, 0, null));
+    assertThat(replayNewestRecords(6)).isEqualTo(new ReplayResult(6, 0, 0, 0, null));
     // The second failure cannot be replayed without the first.
-    assertThat(replayNewestRecords(5)).isEqualTo(new ReplayResult(3, 2, 0, null));
+    assertThat(replayNewestRecords(5)).isEqualTo(new ReplayResult(3, 2, 0, 0, null));
   }
 
   @Test
@@ -117,7 +117,7 @@ class AsyncCallIdTest extends RecoveryScenario {
         .hasSize(8)
         .contains("fee 3", "charge 3", "fee 2", "charge 2");
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(8);
-    assertThat(replayNewestRecords(7)).isEqualTo(new ReplayResult(7, 0, 0, null));
+    assertThat(replayNewestRecords(7)).isEqualTo(new ReplayResult(7, 0, 0, 0, null));
   }
 
   @Test

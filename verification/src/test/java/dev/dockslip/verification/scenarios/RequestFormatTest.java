@@ -11,7 +11,7 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -96,20 +96,18 @@ class RequestFormatTest extends SimulatedScenario {
       "{\"set\":[\"p\",\"a\"],\"map\":{\"p\":1,\"a\":2},\"list\":[\"p\",\"a\"]}";
 
   @Test
-  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
-  void replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1() {
+  void replayDoesNotCheckTheOrderOfSetsAndMapsInStateOfFormat1() {
     eventHandler = (context, _) -> writePlainState(context, FORMAT_1_JSON);
     startCluster();
     processEvent("key", "event");
     var map = Map.of("p", 1, "a", 2);
     var list = List.of("p", "a");
 
-    assertThat(
-            replayState(new Containers(new HashSet<>(list), new HashMap<>(map), list)).difference())
-        .as("difference")
-        .isNull();
-    assertThat(replayState(new Containers(new LinkedHashSet<>(list), map, list)).difference())
-        .isNull();
+    ReplayResult notChecked = new ReplayResult(0, 0, 0, 1, null);
+    assertThat(replayState(new Containers(new HashSet<>(list), new HashMap<>(map), list)))
+        .isEqualTo(notChecked);
+    assertThat(replayState(new Containers(new LinkedHashSet<>(list.reversed()), map, list)))
+        .isEqualTo(notChecked);
     assertThat(replayState(new Containers(Set.of("p", "b"), map, list)).difference()).isNotNull();
     assertThat(
             replayState(new Containers(Set.copyOf(list), Map.of("p", 2, "a", 1), list))
@@ -131,17 +129,60 @@ class RequestFormatTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "TOOLS-F1", message = "difference")
-  void replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged() {
+  void replayDoesNotCheckAWriteThatOnlySortsStateOfFormat1() {
     eventHandler = (context, _) -> writePlainState(context, "{\"all\":[\"p\",\"a\"]}");
     startCluster();
     processEvent("key", "a");
     processEvent("key", "b");
 
     ReplayResult result = replayState(new Names(new HashSet<>(List.of("p", "a"))));
-    assertThat(result.difference()).as("difference").isNull();
-    assertThat(result.matchedCount()).isEqualTo(2);
+    assertThat(result).isEqualTo(new ReplayResult(0, 0, 0, 2, null));
     eventHandler = (context, event) -> writeDefaultState(context, new Names(Set.of("p", event)));
+    assertThat(replayKey().difference()).isNotNull();
+  }
+
+  @Test
+  void replayReportsAChangedOrderInStateOfALaterFormat() {
+    List<String> names = List.of("p", "a");
+    eventHandler =
+        (context, _) -> writeDefaultState(context, new Names(new LinkedHashSet<>(names)));
+    startCluster();
+    processEvent("key", "event");
+
+    assertThat(replayState(new Names(new LinkedHashSet<>(names.reversed()))).difference())
+        .isNotNull();
+  }
+
+  record Stop(String dock) {}
+
+  record Stops(Set<Stop> pending, List<Stop> visited) {}
+
+  @Test
+  void replayDoesNotCheckTheOrderOfASetInATimerOfFormat1() {
+    String json =
+        "{\"pending\":[{\"dock\":\"p\"},{\"dock\":\"a\"}],\"visited\":[{\"dock\":\"p\"},{\"dock\":\"a\"}]}";
+    Instant dueTime = Instant.parse("2999-01-01T00:00:00Z");
+    eventHandler = (context, _) -> context.timers().set("stops", dueTime, Codec.utf8(), json);
+    startCluster();
+    processEvent("key", "event");
+    List<Stop> stops = List.of(new Stop("p"), new Stop("a"));
+
+    eventHandler =
+        (context, _) ->
+            context
+                .timers()
+                .set(
+                    "stops", dueTime, Codec.json(Stops.class), new Stops(Set.copyOf(stops), stops));
+    assertThat(replayKey()).isEqualTo(new ReplayResult(0, 0, 0, 1, null));
+    eventHandler =
+        (context, _) ->
+            context
+                .timers()
+                .set(
+                    "stops",
+                    dueTime,
+                    Codec.json(Stops.class),
+                    new Stops(Set.copyOf(stops), stops.reversed()));
     assertThat(replayKey().difference()).isNotNull();
   }
 
