@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.DockslipServer;
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
+import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -77,6 +79,9 @@ final class ClusterDirectory {
         settingsByNode.values().stream()
             .map(settings -> ServerConfiguration.parse(settings, options.directory))
             .toList();
+    if (options.settings.containsKey("archive.uri")) {
+      createArchiveDirectory(requireNonNull(configurations.getFirst().archive()));
+    }
     if (existing == null) {
       configurations.forEach(ClusterDirectory::bootstrapNode);
     } else {
@@ -174,6 +179,17 @@ final class ClusterDirectory {
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot bootstrap " + configuration.dataDirectory() + ": " + exception, exception);
+    }
+  }
+
+  private static void createArchiveDirectory(ArchiveSettings archive) {
+    Path directory = archive.findDirectory();
+    try {
+      if (directory != null) {
+        DurableFiles.createDirectories(directory);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot create " + directory + ": " + exception, exception);
     }
   }
 }

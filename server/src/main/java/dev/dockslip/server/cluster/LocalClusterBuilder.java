@@ -1,6 +1,7 @@
 package dev.dockslip.server.cluster;
 
 import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.server.config.ArchiveSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,11 @@ public final class LocalClusterBuilder {
   /** Adds a property for {@link ApplicationProvider#createApplication}. */
   public LocalClusterBuilder applicationProperty(String name, String value) {
     return setting("application.property." + name, value);
+  }
+
+  /** Makes the nodes upload to {@code uri}. A directory is created if it is missing. */
+  public LocalClusterBuilder archive(String uri) {
+    return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
   }
 
   /** Sets one setting of every node's configuration file. */
