@@ -27,9 +27,9 @@ final class CheckValuesCommand implements Callable<Integer> {
     ValueClasses.Report report;
     try {
       report = ValueClasses.checkApplication(jar);
-    } catch (LinkageError | TypeNotPresentException failure) {
+    } catch (IllegalArgumentException | LinkageError | TypeNotPresentException failure) {
       throw new IllegalArgumentException(
-          "--app " + jar + " has a class that cannot be loaded: " + failure, failure);
+          "--app " + jar + " cannot be examined: " + failure, failure);
     }
     List<String> lines = new ArrayList<>();
     report.findings().forEach(finding -> lines.add(finding.className() + ": " + finding.detail()));
