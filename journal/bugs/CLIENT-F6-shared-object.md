@@ -30,3 +30,13 @@ at cluster format 2, and in an invocation that made a call then. An ambiguous ev
 
 **Cost.** One object stream per wrapper, and a round trip for state with a view, per write; not measured. A message of six fields decodes in 392 to 746 ns instead of
 304 to 549 ns (six alternating runs on a loaded machine).
+
+## Format 4
+
+`ContainerClasses`, an allowlist, replaces the three probes. Every view is refused outside a record, and every unlisted class everywhere in state.
+
+- **Wrong guess:** that "record" was enough. Kotlin's `listOf` is `Arrays.asList`, and Lombok's `@Singular` and Immutables return `Collections.unmodifiableList`.
+  So a class with `equals`, final fields and a constructor for all of them counts as a record, and `Arrays.asList` is refused only beside an array.
+- The innermost object now decides, instead of any enclosing record. A mutable class inside a record had escaped the checks.
+- **Rejected:** accepting a view whose elements no other field holds. It is sound, but a handler would pass its tests and fail on other data.
+- **Limit:** an unmodifiable wrapper in a record hides an access order or a library's map. Its contents come back equal.

@@ -1,4 +1,4 @@
-# MIXED-F1: payloads of format 1 are read into fields (open)
+# MIXED-F1: payloads of format 1 were read into fields
 
 **Found by** the independent upgrade tester. A class held cents, and its accessors used dollars. After the upgrade, 125000 became 1250 in
 timer payloads, accepted events and `Codec.json` state.
@@ -29,3 +29,20 @@ fields for another. The stored bytes cannot tell which meaning the running class
 **Rejected.** Refusing every ambiguous payload. That also refuses those that format 2 wrote, and every new event of such a class.
 
 **Test.** `StoredDataTest.payloadOfFormat1KeepsTheValueOfItsGetter` is expected to fail. `Format1PayloadTest` guards against SETTER-F1 to F3 and F6.
+
+## Format 4
+
+The failed attempt guessed from the writer's format. Now the developer says it, with `@LegacyJson`, and `JsonReading.decodeLegacy` pauses the key
+if unmarked JSON gives other fields through the setters. The mark is beside each payload, never in it: a trigger's tag, a bit of a timer's
+stored due time, a journaled call's state, and a prefix of the state's row that `unpackValue` removes.
+
+| rejected without building | why |
+| --- | --- |
+| No marks: every class with a converting setter declares its reading | It breaks such classes on clusters that have no old data |
+| One mark per partition or key | A new value of an old key is written from the fields. A later `SETTERS` would misread it |
+| A mark on every custom codec's state | It changes the size limit of `Codec.bytes()`. Only a write that has used a JSON codec gets it |
+
+A timer that is set again with its raw legacy payload stays legacy, which SETTER-F9 needed. An initial value such as a random id differs between
+any two decodings, so those paths are subtracted.
+
+**Test.** `LegacyPayloadTest`, and `StoredDataTest.legacyJson*`.

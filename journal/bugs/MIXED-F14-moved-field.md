@@ -32,3 +32,11 @@ JSON, and both can be followed by the same new class. The first must pause, and 
 
 **Cost and limits.** One byte per value that is stored as JSON, and one more parse if it has getters. Unmarked JSON keeps the probes, with
 up to four decodings per new field. Tests of their two errors are expected to fail. The time was not measured.
+
+## Format 4
+
+The probes are deleted. In unmarked JSON, a getter that does not return the stored value pauses the key, unless `@JsonIgnoreProperties` declares it as
+derived. [MIXED-F3](MIXED-F3-derived-getter.md) is thereby the rule. `@JsonProperty(access = READ_ONLY)` is no such declaration: it is also how a
+moved field's getter is usually annotated.
+
+A name that one value has both as a field and as a getter keeps a weaker check, which needs an absent field. The strict one would pause an unchanged class.

@@ -1,4 +1,4 @@
-# TOOLS-F1: `replay` reports the order of a set of format 1 (open)
+# TOOLS-F1: `replay` reported the order of a set of format 1
 
 **Found by** the independent operator tester. After the upgrade, 19 of 20 keys differed with the unchanged jar. Another tester showed the same
 for a set of records in an emit or timer (SINK-F2).
@@ -14,3 +14,10 @@ A missed change is worse than a false difference, which prints both values. A fi
 that matched before.
 
 **Test.** `RequestFormatTest.replayIgnoresOnlyTheOrderOfSetsAndMapsInStateOfFormat1` and `replayIgnoresAWriteThatLeavesStateOfFormat1Unchanged` are the expected failures.
+
+## Format 4
+
+Such a record is counted as not checked, and never as a match. `SetOrders` asks the codecs that the replayed run has used, so it knows each collection's
+declared type: a reversed list stays a difference, and so does any order in packed or marked state.
+
+**Test.** `RequestFormatTest.replayDoesNotCheck*` and `replayReportsAChangedOrderInStateOfALaterFormat`.
