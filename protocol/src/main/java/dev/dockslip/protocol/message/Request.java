@@ -31,6 +31,9 @@ public sealed interface Request extends Message {
   /** Answered at once by {@link Response.NodeStatus}. */
   record GetNodeStatus() implements Request {}
 
+  /** Answered at once by {@link Response.Services}. */
+  record GetServices() implements Request {}
+
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
    * Response.CommandResult}, which has the placement's version, and any other node with {@code
@@ -77,12 +80,12 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
-   * Replaces {@link OpenProducer} for a named producer, from cluster format 3 on. Answered by
-   * {@link Response.ProducerState}.
+   * Replaces {@link OpenProducer} for a named producer. Answered by {@link Response.ProducerState}.
    *
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
    * @param retainsReplies whether settled outcomes are kept for at least 10 minutes
+   * @param comparesJson whether the checksums of this instance's inputs ignore JSON formatting
    */
   record OpenNamedProducer(
       int partition,
@@ -90,13 +93,14 @@ public sealed interface Request extends Message {
       long epoch,
       long previousEpoch,
       long instanceId,
-      boolean retainsReplies)
+      boolean retainsReplies,
+      boolean comparesJson)
       implements ToPartition {}
 
   /**
    * Names inputs that wait in a producer's buffer, in position order. For the order with timers,
-   * they count as having arrived now. Answered by {@link Response.Done}, from cluster format 3 on.
-   * The leader keeps them in memory, until its term or the connection ends.
+   * they count as having arrived now. Answered by {@link Response.Done}. The leader keeps them in
+   * memory, until its term or the connection ends.
    */
   record AnnounceInputs(int partition, String producer, long epoch, List<AnnouncedInput> inputs)
       implements ToPartition {
@@ -106,7 +110,8 @@ public sealed interface Request extends Message {
 
   /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
-   * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
+   * applied again. Their current outcome is reported, unless a named producer's checksums do not
+   * show that they held the same events. Answered by {@link Response.Produced}.
    *
    * @param previousPosition the position of the input sent to this partition before the first of
    *     {@code inputs}; the batch is refused unless that one has been accepted
@@ -118,6 +123,7 @@ public sealed interface Request extends Message {
    *     one, instead of the whole batch
    * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
    *     cluster that was founded again repeats epochs, but not this id
+   * @param token replaces the producer's stored token, if its version is higher
    */
   record Produce(
       int partition,
@@ -128,7 +134,8 @@ public sealed interface Request extends Message {
       long answeredPosition,
       boolean allowsRefusedInputs,
       List<Input> inputs,
-      long instanceId)
+      long instanceId,
+      PositionToken token)
       implements ToPartition {
     /** Creates a batch of whichever instance has {@code epoch}. */
     public Produce(
@@ -149,7 +156,8 @@ public sealed interface Request extends Message {
           answeredPosition,
           allowsRefusedInputs,
           inputs,
-          /* instanceId= */ 0);
+          /* instanceId= */ 0,
+          PositionToken.NONE);
     }
 
     /** Creates a batch that is accepted or refused as a whole. */
@@ -326,7 +334,7 @@ public sealed interface Request extends Message {
 
   /**
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
-   * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
+   * {@code lastPosition}. Answered by {@link Response.FailedInputs}.
    *
    * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
    *     inputs that still wait. Their first page is small, and may be empty

@@ -67,6 +67,7 @@ public sealed interface Response extends Message {
    * @param firstEpoch the first epoch opened since the partition's last recovery, or 0 without one.
    *     The partition may have lost inputs that lower epochs reported as settled elsewhere
    * @param lastRefusedPosition the highest position that a full inbox has refused, or 0
+   * @param token the one with the highest version that a {@link Request.Produce} has carried
    */
   record ProducerState(
       boolean isOpen,
@@ -75,7 +76,8 @@ public sealed interface Response extends Message {
       long settledPosition,
       long settledEpoch,
       long firstEpoch,
-      long lastRefusedPosition)
+      long lastRefusedPosition,
+      PositionToken token)
       implements Response {}
 
   /**
@@ -305,8 +307,7 @@ public sealed interface Response extends Message {
   }
 
   /**
-   * The space on a node's volume. From format version 3 on, it precedes each {@link NodeStatus} to
-   * the controller.
+   * The space on a node's volume. It precedes each {@link NodeStatus} to the controller.
    *
    * @param availableBytes the free space above {@code limits.min-free-disk}, or 0
    * @param dataBytes the size of the node's log and state store
@@ -332,11 +333,14 @@ public sealed interface Response extends Message {
       boolean settled,
       List<Integer> inSyncReplicas,
       long maxLagEntries,
-      long runsPerSecond,
+      double runsPerSecond,
       long commitLatencyMicros,
       List<HotKey> hotKeys,
       boolean callsSuspended) {}
 
   /** A key's recent rate of handler runs, estimated from a sample. */
   record HotKey(String keyType, String key, long runsPerSecond) {}
+
+  /** The calls of a node, for each service of its application. */
+  record Services(List<ServiceSample> services) implements Response {}
 }
