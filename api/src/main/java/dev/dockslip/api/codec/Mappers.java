@@ -148,10 +148,15 @@ final class Mappers {
     if (options.contains(Option.SPELLINGS)) {
       modifiers.add(new ScalarSpellings());
     }
-    modifiers.addAll(List.of(new Constants(), new StrictScalars(), new TimeNumbers(isState)));
+    modifiers.addAll(
+        List.of(
+            new Constants(),
+            new StrictScalars(),
+            new TimeNumbers(isState),
+            new StoredContainers(isState)));
     modifiers.addAll(
         isState
-            ? List.of(new DerivedProperties(), new StoredContainers())
+            ? List.of(new DerivedProperties())
             : List.of(new NameSpellings(options.contains(Option.SPELLINGS)), new StrictDates()));
     modifiers.add(new AbsentProperties(isState || isLegacy, ConstructorlessClasses::isAllocator));
     modifiers.add(new ConstructorlessClasses());

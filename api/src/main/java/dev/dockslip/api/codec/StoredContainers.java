@@ -27,7 +27,8 @@ import tools.jackson.databind.type.MapType;
 
 /**
  * Decodes the sets and maps of state from JSON. One that was packed as sorted stays sorted, and
- * decoding fails instead of merging different elements or keys.
+ * decoding fails instead of merging different elements or keys. In a message, it checks only the
+ * maps whose keys are parsed, such as "1" and "01".
  */
 final class StoredContainers extends ValueDeserializerModifier {
   /** The native object id of the token that starts a sorted set or map. */
@@ -35,13 +36,21 @@ final class StoredContainers extends ValueDeserializerModifier {
 
   private static final long serialVersionUID = 1;
 
+  private final boolean isState;
+
+  StoredContainers(boolean isState) {
+    this.isState = isState;
+  }
+
   @Override
   public ValueDeserializer<?> modifyCollectionDeserializer(
       DeserializationConfig config,
       CollectionType type,
       BeanDescription.Supplier description,
       ValueDeserializer<?> deserializer) {
-    return type.isTypeOrSubTypeOf(Set.class) ? wrapDeserializer(type, deserializer) : deserializer;
+    return isState && type.isTypeOrSubTypeOf(Set.class)
+        ? wrapDeserializer(type, deserializer)
+        : deserializer;
   }
 
   @Override
@@ -50,7 +59,9 @@ final class StoredContainers extends ValueDeserializerModifier {
       MapType type,
       BeanDescription.Supplier description,
       ValueDeserializer<?> deserializer) {
-    return wrapDeserializer(type, deserializer);
+    return isState || !type.getKeyType().isTypeOrSuperTypeOf(String.class)
+        ? wrapDeserializer(type, deserializer)
+        : deserializer;
   }
 
   private static ValueDeserializer<?> wrapDeserializer(
@@ -119,7 +130,7 @@ final class StoredContainers extends ValueDeserializerModifier {
       if (isCountable && map.size() < entries.getEntryCount()) {
         context.reportInputMismatch(
             this,
-            "%d entries would merge into a map of %d; migrate the state from its earlier key type",
+            "%d entries would merge into a map of %d; for state, migrate it from its earlier key type",
             entries.getEntryCount(),
             map.size());
       }

@@ -29,7 +29,7 @@ import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
-/** Keeps Jackson from reading a message's date as another day. */
+/** Keeps Jackson from reading a message's date as another day or in a guessed zone. */
 final class StrictDates extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
@@ -39,6 +39,12 @@ final class StrictDates extends ValueDeserializerModifier {
   /** ISO-8601's 24:00. The groups are the date, and all that follows the hour. */
   private static final Pattern END_OF_DAY =
       Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)T24(:00(?::00(?:\\.0+)?)?(?:Z|[+-].+)?)");
+
+  /** Jackson would assume UTC for this time of a {@code Date}. */
+  private static final Pattern TIME_WITHOUT_OFFSET = Pattern.compile(".*T[\\d:.]+");
+
+  /** Jackson would drop this time of a {@code LocalDate}, which may be another day locally. */
+  private static final Pattern UTC_TIME_OF_DAY = Pattern.compile(".*T[0:.]*[1-9][\\d:.]*Z");
 
   private static final int SHORTEST_MONTH_DAYS = 28;
 
@@ -87,7 +93,7 @@ final class StrictDates extends ValueDeserializerModifier {
                 format.getPattern(),
                 format.hasLocale() ? format.getLocale() : context.getLocale()));
       }
-      return format.getShape().isNumeric() || format.hasPattern()
+      return format.getShape().isNumeric() || format.hasPattern() || format.hasTimeZone()
           ? contextual.getDelegatee()
           : contextual;
     }
@@ -103,6 +109,15 @@ final class StrictDates extends ValueDeserializerModifier {
       }
       if (handledType() == LocalDate.class && TimeNumbers.hasNumber(parser)) {
         return context.reportInputMismatch(this, "expected an ISO-8601 date, found only digits");
+      }
+      boolean lacksZone =
+          MILLISECOND_TYPES.contains(handledType())
+              ? TIME_WITHOUT_OFFSET.matcher(text).matches()
+              : handledType() == LocalDate.class && UTC_TIME_OF_DAY.matcher(text).matches();
+      if (lacksZone && !CodecScope.getCurrent().isLegacy()) {
+        return context.reportInputMismatch(
+            this,
+            "the meaning of the time depends on a zone; add its offset, or declare @JsonFormat");
       }
       Matcher endOfDay = END_OF_DAY.matcher(text);
       return MILLISECOND_TYPES.contains(handledType()) && endOfDay.matches()

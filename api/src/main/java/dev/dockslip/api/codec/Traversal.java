@@ -57,11 +57,11 @@ final class Traversal {
     if (value instanceof Record) {
       return false;
     }
-    return value instanceof Iterable
+    boolean isContainer = value instanceof Iterable
             || value instanceof Map
             || Classes.isOpaque(value.getClass())
-            || value instanceof Object[]
-        ? hasMutableOwner()
+            || value instanceof Object[];
+return isContainer ? hasMutableOwner()
         : !Classes.isRecordLike(value.getClass());
   }
 

@@ -1,6 +1,8 @@
 package dev.dockslip.api.dialect;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRootName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -8,9 +10,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.deser.SettableBeanProperty;
@@ -24,6 +28,14 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  * is that of its field. That needs buffering, so a first decoding only detects such names.
  */
 public final class NameSpellings extends ValueDeserializerModifier {
+  /**
+   * @param rootName that of the one property which may wrap the object
+   */
+  private record Names(
+      Map<String, Set<String>> propertiesBySpelling,
+      Set<String> ignoredNames,
+      @Nullable String rootName) {}
+
   private static final long serialVersionUID = 1;
 
   /** By class, the normalized names that any of its deserializers has a property for. */
@@ -53,7 +65,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
           Object beanOrClass,
           String name) {
         if (KNOWN_NAMES.get(deserializer.handledType()).contains(normalizeName(name))) {
-          listener.run();
+listener.run();
         }
         return false;
       }
@@ -102,18 +114,36 @@ public final class NameSpellings extends ValueDeserializerModifier {
         spellings.add(property.getInternalName());
         spellings.add(property.hasField() ? property.getField().getName() : property.getName());
       }
+      if (property.getRawPrimaryType() == boolean.class
+          || property.getRawPrimaryType() == Boolean.class) {
+        spellings.add(
+            property.getName().matches("is[\\p{Lu}_].*")
+                ? property.getName().replaceFirst("is_?", "")
+                : "is" + property.getName());
+      }
       for (String spelling : spellings) {
         propertiesBySpelling
             .computeIfAbsent(normalizeName(spelling), unused -> new HashSet<>())
             .add(property.getName());
       }
     }
+    JsonRootName root = description.getClassInfo().getAnnotation(JsonRootName.class);
     KNOWN_NAMES.get(bean.handledType()).addAll(propertiesBySpelling.keySet());
-    return renamesProperties
-        ? new Deserializer(
-            deserializer, propertiesBySpelling, description.get().getIgnoredPropertyNames())
+    if (root != null) {
+      KNOWN_NAMES.get(bean.handledType()).add(normalizeName(root.value()));
+    }
+    // The detector does not see the unknown properties of such a class.
+boolean hasUnwrappedProperty = description.get().findProperties().stream().map(BeanPropertyDefinition::getPrimaryMember).anyMatch(member -> member != null && member.hasAnnotation(JsonUnwrapped.class));
+return renamesProperties || hasUnwrappedProperty ? new Deserializer(
+            deserializer,
+            new Names(
+                propertiesBySpelling,
+                description.get().getIgnoredPropertyNames(),
+                root == null ? null : root.value()))
         : deserializer;
   }
+
+
 
   private static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
     if (deserializer instanceof DelegatingDeserializer) {
@@ -123,21 +153,16 @@ public final class NameSpellings extends ValueDeserializerModifier {
   }
 
   private static final class Deserializer extends DelegatingDeserializer {
-    private final Map<String, Set<String>> propertiesBySpelling;
-    private final Set<String> ignoredNames;
+    private final Names names;
 
-    Deserializer(
-        ValueDeserializer<?> delegate,
-        Map<String, Set<String>> propertiesBySpelling,
-        Set<String> ignoredNames) {
+    Deserializer(ValueDeserializer<?> delegate, Names names) {
       super(delegate);
-      this.propertiesBySpelling = propertiesBySpelling;
-      this.ignoredNames = ignoredNames;
+      this.names = names;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new Deserializer(delegate, propertiesBySpelling, ignoredNames);
+      return new Deserializer(delegate, names);
     }
 
     @Override
@@ -148,17 +173,30 @@ public final class NameSpellings extends ValueDeserializerModifier {
         return super.deserialize(parser, context);
       }
       Set<String> unknownNames = new HashSet<>(object.getNames());
-      unknownNames.removeAll(ignoredNames);
+      unknownNames.removeAll(names.ignoredNames);
       Set<String> absentNames = new HashSet<>();
+bean.collectAllPropertyNamesTo(absentNames);
+      unknownNames.removeAll(absentNames);
+      absentNames.removeAll(object.getNames());
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
-        unknownNames.remove(property.getName());
-        property
-            .findAliases(context.getConfig())
-            .forEach(alias -> unknownNames.remove(alias.getSimpleName()));
-        if (!object.hasProperty(property, context.getConfig())) {
-          absentNames.add(property.getName());
+        for (PropertyName alias : property.findAliases(context.getConfig())) {
+          unknownNames.remove(alias.getSimpleName());
+          absentNames.remove(alias.getSimpleName());
+        }
+        if (object.hasProperty(property, context.getConfig())) {
+          absentNames.remove(property.getName());
         }
       }
+      if (object.getNames().size() == 1
+          && unknownNames.contains(names.rootName)
+          && object.hasValue(JsonToken.START_OBJECT)) {
+        JsonParser content = object.createParser(context);
+        content.nextValue();
+        return deserialize(content, context);
+      }
+      Map<String, Set<String>> propertiesBySpelling = new HashMap<>(names.propertiesBySpelling);
+      absentNames.forEach(
+          name -> propertiesBySpelling.putIfAbsent(normalizeName(name), Set.of(name)));
       Map<String, String> newNames = new HashMap<>();
       for (String name : unknownNames) {
         for (String target : propertiesBySpelling.getOrDefault(normalizeName(name), Set.of())) {

@@ -28,7 +28,6 @@ import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.type.MapType;
 import tools.jackson.databind.util.TokenBuffer;
 
 /** Reads a scalar that Jackson rejects, if it has only one possible meaning. */
@@ -134,16 +133,6 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
         });
   }
 
-  /** Fails if several keys of a map stand for one enum constant, such as the default. */
-  @Override
-  public ValueDeserializer<?> modifyMapDeserializer(
-      DeserializationConfig config,
-      MapType type,
-      BeanDescription.Supplier description,
-      ValueDeserializer<?> deserializer) {
-    return type.getKeyType().isEnumType() ? new MergeCheck(deserializer) : deserializer;
-  }
-
   /** Reads an enum's map key like its value. */
   @Override
   public KeyDeserializer modifyKeyDeserializer(
@@ -221,29 +210,6 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
         }
         return value;
       }
-    }
-  }
-
-  private static final class MergeCheck extends DelegatingDeserializer {
-    MergeCheck(ValueDeserializer<?> delegate) {
-      super(delegate);
-    }
-
-    @Override
-    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new MergeCheck(delegate);
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context) {
-      BufferedObject object = BufferedObject.readObject(parser, context);
-      Object value =
-          super.deserialize(object == null ? parser : object.createParser(context), context);
-      return object != null
-              && value instanceof Map<?, ?> map
-              && map.size() < object.getNames().size()
-          ? context.reportInputMismatch(this, "several keys stand for the same enum constant")
-          : value;
     }
   }
 }

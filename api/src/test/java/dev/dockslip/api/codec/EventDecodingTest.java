@@ -264,7 +264,7 @@ class EventDecodingTest {
 
   @Test
   void hour24IsTheStartOfTheNextDay() {
-    for (String time : List.of("24:00:00Z", "24:00", "24:00:00.000+00:00")) {
+    for (String time : List.of("24:00:00Z", "24:00Z", "24:00:00.000+00:00")) {
       assertThat(decodeReading("{\"date\":\"2024-02-29T%s\"}".formatted(time)).date().toInstant())
           .isEqualTo("2024-03-01T00:00:00Z");
     }

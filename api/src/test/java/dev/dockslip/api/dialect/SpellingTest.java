@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonRootName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.NumericTime;
 import java.time.Duration;
@@ -62,6 +64,7 @@ class SpellingTest {
       boolean urgent,
       Status status,
       Map<Status, Integer> byStatus,
+      Map<Integer, String> byDock,
       Grade grade,
       long amountCents,
       @JsonProperty("tax_cents") long tax,
@@ -139,6 +142,9 @@ class SpellingTest {
           zoned    | 1782896400000000
           local    | "2026-07-01 10:00:00+0100"
           date     | 1782896400000000
+          date     | "2026-07-01T10:00:00"
+          day      | "2026-06-30T23:00:00Z"
+          byDock   | {"1":"a","01":"b"}
           duration | 30
           duration | 1.5
           millis   | 1e999999999
@@ -175,6 +181,24 @@ class SpellingTest {
 
     assertThat(scan.id()).isNull();
     assertThat(scan.tax()).isZero();
+  }
+
+  record Price(int amountCents) {}
+
+  @JsonRootName("order")
+  record Order(@JsonUnwrapped Price price, boolean isLate, boolean paid) {}
+
+  @Test
+  void spellingsApplyToUnwrappedBooleanAndWrappedProperties() {
+    for (String json :
+        List.of(
+            "{\"amount_cents\":5,\"isLate\":true,\"paid\":true}",
+            "{\"amountCents\":5,\"late\":true,\"is_paid\":true}",
+            "{\"order\":{\"amountCents\":5,\"isLate\":true,\"paid\":true}}")) {
+      assertThat(Codec.json(Order.class).decode(json.getBytes(UTF_8)))
+          .as(json)
+          .isEqualTo(new Order(new Price(5), true, true));
+    }
   }
 
   record Eta(Instant arrival) {}
