@@ -57,12 +57,12 @@ final class Traversal {
     if (value instanceof Record) {
       return false;
     }
-    boolean isContainer = value instanceof Iterable
+    boolean isContainer =
+        value instanceof Iterable
             || value instanceof Map
             || Classes.isOpaque(value.getClass())
             || value instanceof Object[];
-return isContainer ? hasMutableOwner()
-        : !Classes.isRecordLike(value.getClass());
+    return isContainer ? hasMutableOwner() : !Classes.isRecordLike(value.getClass());
   }
 
   private boolean hasMutableOwner() {

@@ -1,8 +1,8 @@
 package dev.dockslip.api.dialect;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonRootName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -65,7 +65,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
           Object beanOrClass,
           String name) {
         if (KNOWN_NAMES.get(deserializer.handledType()).contains(normalizeName(name))) {
-listener.run();
+          listener.run();
         }
         return false;
       }
@@ -133,8 +133,12 @@ listener.run();
       KNOWN_NAMES.get(bean.handledType()).add(normalizeName(root.value()));
     }
     // The detector does not see the unknown properties of such a class.
-boolean hasUnwrappedProperty = description.get().findProperties().stream().map(BeanPropertyDefinition::getPrimaryMember).anyMatch(member -> member != null && member.hasAnnotation(JsonUnwrapped.class));
-return renamesProperties || hasUnwrappedProperty ? new Deserializer(
+    boolean hasUnwrappedProperty =
+        description.get().findProperties().stream()
+            .map(BeanPropertyDefinition::getPrimaryMember)
+            .anyMatch(member -> member != null && member.hasAnnotation(JsonUnwrapped.class));
+    return renamesProperties || hasUnwrappedProperty
+        ? new Deserializer(
             deserializer,
             new Names(
                 propertiesBySpelling,
@@ -142,8 +146,6 @@ return renamesProperties || hasUnwrappedProperty ? new Deserializer(
                 root == null ? null : root.value()))
         : deserializer;
   }
-
-
 
   private static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
     if (deserializer instanceof DelegatingDeserializer) {
@@ -175,7 +177,7 @@ return renamesProperties || hasUnwrappedProperty ? new Deserializer(
       Set<String> unknownNames = new HashSet<>(object.getNames());
       unknownNames.removeAll(names.ignoredNames);
       Set<String> absentNames = new HashSet<>();
-bean.collectAllPropertyNamesTo(absentNames);
+      bean.collectAllPropertyNamesTo(absentNames);
       unknownNames.removeAll(absentNames);
       absentNames.removeAll(object.getNames());
       for (SettableBeanProperty property : (Iterable<SettableBeanProperty>) bean::properties) {
