@@ -170,9 +170,10 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
 
   private static @Nullable Boolean readBoolean(String text) {
     String normalized = text.strip().toLowerCase(Locale.ROOT);
-    return TRUE_TEXTS.contains(normalized) || FALSE_TEXTS.contains(normalized)
-        ? TRUE_TEXTS.contains(normalized)
-        : null;
+    if (TRUE_TEXTS.contains(normalized)) {
+      return true;
+    }
+    return FALSE_TEXTS.contains(normalized) ? Boolean.FALSE : null;
   }
 
   /** A Kotlin value class in a collection is an object, and other programs send its content. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CheckValuesCommandTest {
   /** Each {@code %s} is an annotation that declares how to read a class. */
+  @SuppressWarnings("InlineFormatString")
   private static final String SOURCE =
       """
       import com.fasterxml.jackson.annotation.*;
