@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 
 /** Undoes the codings and the charset that a response's headers declare. */
 final class HttpBodyDecoder {
-  static final String ACCEPTED_CODINGS = "gzip";
   static final String OVERSIZE_REASON =
       "the response exceeds the limit of " + Limits.MAX_PAYLOAD_BYTES + " bytes";
 
