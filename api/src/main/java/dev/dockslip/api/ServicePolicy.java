@@ -17,6 +17,7 @@ import java.time.Duration;
  *     only mean "duplicate in progress", so the call is retried. Afterwards such a refusal ends the
  *     call as unknown. Zero declares that every refusal holds for all attempts of its call
  * @param isAtMostOnce see {@link #withAtMostOnceDelivery}
+ * @param requiresArchivedIntents see {@link #withArchivedIntents}
  */
 public record ServicePolicy(
     Duration timeout,
@@ -24,7 +25,8 @@ public record ServicePolicy(
     int maxConcurrency,
     double maxRatePerSecond,
     Duration maxProcessingTime,
-    boolean isAtMostOnce) {
+    boolean isAtMostOnce,
+    boolean requiresArchivedIntents) {
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
@@ -40,7 +42,13 @@ public record ServicePolicy(
   public ServicePolicy(
       Duration timeout, Duration idempotencyWindow, int maxConcurrency, double maxRatePerSecond) {
     this(
-        timeout, idempotencyWindow, maxConcurrency, maxRatePerSecond, Duration.ofMinutes(5), false);
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        Duration.ofMinutes(5),
+        false,
+        false);
   }
 
   public ServicePolicy {
@@ -72,7 +80,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withIdempotencyWindow(Duration idempotencyWindow) {
@@ -82,7 +91,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxConcurrency(int maxConcurrency) {
@@ -92,7 +102,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxRatePerSecond(double maxRatePerSecond) {
@@ -102,7 +113,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   public ServicePolicy withMaxProcessingTime(Duration maxProcessingTime) {
@@ -112,7 +124,8 @@ public record ServicePolicy(
         maxConcurrency,
         maxRatePerSecond,
         maxProcessingTime,
-        isAtMostOnce);
+        isAtMostOnce,
+        requiresArchivedIntents);
   }
 
   /**
@@ -122,6 +135,29 @@ public record ServicePolicy(
    */
   public ServicePolicy withAtMostOnceDelivery() {
     return new ServicePolicy(
-        timeout, idempotencyWindow, maxConcurrency, maxRatePerSecond, maxProcessingTime, true);
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        maxProcessingTime,
+        true,
+        requiresArchivedIntents);
+  }
+
+  /**
+   * Sends a call only once the cluster's archive has it, and everything that led to it. After a
+   * restore at the latest point, no call is then repeated under a new id, and the service needs no
+   * {@code enable-calls}. Each call waits for about one {@code archive.upload-interval}, and for as
+   * long as the store or any partition is unavailable. A node without an archive refuses to start.
+   */
+  public ServicePolicy withArchivedIntents() {
+    return new ServicePolicy(
+        timeout,
+        idempotencyWindow,
+        maxConcurrency,
+        maxRatePerSecond,
+        maxProcessingTime,
+        isAtMostOnce,
+        true);
   }
 }

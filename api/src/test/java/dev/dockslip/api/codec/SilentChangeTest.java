@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Output;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.AbstractList;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,9 +28,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -103,20 +105,16 @@ class SilentChangeTest {
       Pair pair = new Pair();
       pair.otherNames = view.apply(pair.names);
       assertRefused(pair, "Pair.otherNames");
-
-      pair.otherNames = view.apply(new ArrayList<>(List.of("x", "y")));
-      assertThat(copyState(Pair.class, pair).otherNames).isEqualTo(pair.otherNames);
     }
   }
 
   @Test
-  void fieldsMayShareAContainerThatNoneCanModify() {
+  void fieldsMayShareOnlyAnImmutableContainer() {
     Pair pair = new Pair();
-    List<String> names = new ArrayList<>(List.of("a"));
-    pair.names = pair.otherNames = Collections.unmodifiableList(names);
+    pair.names = pair.otherNames = List.of("a");
     assertThat(copyState(Pair.class, pair).otherNames).containsExactly("a");
 
-    pair.otherNames = names;
+    pair.names = pair.otherNames = new ArrayList<>(List.of("a"));
     assertRefused(pair, "Pair.otherNames");
   }
 
@@ -135,18 +133,48 @@ class SilentChangeTest {
   }
 
   @Test
-  void viewOfAContainerOutsideTheValueIsStoredAsItsContents() {
-    Pair pair = new Pair();
-    pair.otherNames = new ArrayList<>(pair.names).subList(1, 2);
-    pair.keys = new HashMap<>(pair.counts).keySet();
-
-    for (String name : pair.names) {
-      assertThat(copyState(Pair.class, pair)).as(name).usingRecursiveComparison().isEqualTo(pair);
+  void everyViewIsRefusedOutsideARecordAndCopiedWithinOne() {
+    TreeSet<String> set = new TreeSet<>(Set.of("a", "b"));
+    TreeMap<String, String> map = new TreeMap<>(Map.of("a", "b"));
+    for (Set<String> view :
+        List.of(
+            set.headSet("b"),
+            set.tailSet("c"),
+            new ConcurrentSkipListSet<>(set).headSet("b"),
+            map.navigableKeySet(),
+            new HashMap<>(map).keySet(),
+            Collections.unmodifiableSet(set))) {
+      Pair pair = new Pair();
+      pair.keys = view;
+      assertRefused(pair, "Pair.keys");
+      assertThat(copyState(Names.class, new Names(view, null, null)).set()).isEqualTo(view);
     }
-    assertThat(pair.names).containsExactly("a", "b");
+    Pair pair = new Pair();
+    pair.otherNames = pair.names.subList(0, 0);
+    assertRefused(pair, "Pair.otherNames");
+    assertRefused(new NestedPair(pair), "NestedPair.pair.otherNames");
+  }
 
-    pair.names = pair.names.subList(1, 2);
-    assertThat(copyState(Pair.class, pair).names).containsExactly("b");
+  record NestedPair(Pair pair) {}
+
+  @Test
+  void containersThatOwnTheirContentsAreAccepted() {
+    List<String> names = List.of("a", "b");
+    for (Set<String> set :
+        List.of(
+            Set.copyOf(names),
+            new TreeSet<>(names),
+            new HashSet<>(names),
+            new ConcurrentSkipListSet<>(names),
+            Collections.singleton("a"),
+            Collections.<String>emptySet(),
+            Collections.<String>emptySortedSet())) {
+      Pair pair = new Pair();
+      pair.keys = set;
+      pair.names = Arrays.asList("a", "b");
+      pair.otherNames = names.subList(0, 1);
+      assertThat(copyState(Pair.class, pair)).usingRecursiveComparison().isEqualTo(pair);
+    }
   }
 
   @Test
@@ -172,10 +200,7 @@ class SilentChangeTest {
   @Test
   void wrapperOfAnEnumSetInAnotherFieldIsRefused() {
     for (Set<DayOfWeek> days :
-        List.of(
-            EnumSet.of(DayOfWeek.MONDAY),
-            EnumSet.noneOf(DayOfWeek.class),
-            Collections.synchronizedSet(EnumSet.of(DayOfWeek.MONDAY)))) {
+        List.of(EnumSet.of(DayOfWeek.MONDAY), EnumSet.noneOf(DayOfWeek.class))) {
       OpeningDays value = new OpeningDays();
       value.days = days;
       value.view = Collections.unmodifiableSet(days);
@@ -183,13 +208,6 @@ class SilentChangeTest {
 
       value.view = days;
       assertRefused(value, "OpeningDays.view");
-
-      value.view = Collections.unmodifiableSet(EnumSet.of(DayOfWeek.MONDAY));
-      assertThat(copyState(OpeningDays.class, value).view).containsExactly(DayOfWeek.MONDAY);
-
-      value.days = Collections.unmodifiableSet(days);
-      value.view = Collections.unmodifiableSet(days);
-      assertThat(copyState(OpeningDays.class, value).view).isEqualTo(days);
     }
   }
 
@@ -199,7 +217,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CLIENT-F6", message = "Expecting code to raise a throwable")
   void rangeOfAnotherFieldIsRefused() {
     TreeMap<String, String> map = new TreeMap<>(Map.of("a", "b"));
     Index index = new Index();
@@ -216,7 +233,7 @@ class SilentChangeTest {
   }
 
   @Test
-  void rangeOfAMapIsRefusedOnlyIfAnotherFieldHoldsThatMap() {
+  void rangeOfAMapIsRefused() {
     for (NavigableMap<String, String> map :
         List.<NavigableMap<String, String>>of(new TreeMap<>(), new ConcurrentSkipListMap<>())) {
       Schedule schedule = new Schedule();
@@ -227,19 +244,16 @@ class SilentChangeTest {
       map.put("a", "b");
       schedule.due = Collections.unmodifiableMap(map.tailMap("a").headMap("c"));
       assertRefused(schedule, "Schedule.due");
-
-      schedule.due = new TreeMap<>(map).headMap("c");
-      assertThat(copyState(Schedule.class, schedule).due).isEqualTo(map);
     }
   }
 
   @Test
-  void listOfAnArrayIsRefusedOnlyIfAnotherFieldHoldsThatArray() {
+  void listOfAnArrayIsRefusedOnlyIfAnotherFieldHoldsAnArray() {
     Schedule schedule = new Schedule();
     schedule.dockList = Arrays.asList(schedule.docks);
     assertRefused(schedule, "Schedule.dockList");
 
-    schedule.dockList = Arrays.asList(schedule.docks.clone());
+    schedule.docks = null;
     assertThat(copyState(Schedule.class, schedule).dockList).containsExactly("a");
   }
 
@@ -286,6 +300,7 @@ class SilentChangeTest {
     Map<String, String> accessOrdered = new LinkedHashMap<>(4, 1, true);
 
     assertRefused(new Names(null, Collections.synchronizedMap(accessOrdered), null), "Names.map");
+    assertRefused(new Names(Collections.synchronizedSet(new HashSet<>()), null, null), "Names.set");
     assertRefused(
         new Names(Collections.newSetFromMap(new IdentityHashMap<>()), null, null), "Names.set");
   }
@@ -326,10 +341,12 @@ class SilentChangeTest {
   }
 
   @Test
-  void immutableOrOrdinaryCollectionOfALibraryIsStoredAsItsContents() {
+  void collectionOutsideTheAllowlistIsRefusedOnlyInState() {
     for (ImmutableList list : List.of(new ImmutableList(), new OrdinaryList())) {
       list.elements.add("a");
-      assertThat(copyState(Names.class, new Names(null, null, list)).list()).containsExactly("a");
+      Names names = new Names(null, null, list);
+      assertRefused(names, "Names.list");
+      assertThat(Codec.json(Names.class).encode(names)).asString(UTF_8).contains("[\"a\"]");
     }
   }
 
@@ -372,7 +389,6 @@ class SilentChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K11", message = "Expecting code to raise a throwable")
   void listOfALibraryWhoseBehaviorIsAnArgumentIsRefused() {
     assertRefused(new Names(null, null, new TransformedList(String::strip)), "Names.list");
   }
@@ -464,11 +480,12 @@ class SilentChangeTest {
   @SuppressWarnings("IdentityHashMapUsage")
   void lookupOfAnImmutableMapOfALibraryIsNotDropped() {
     Map<String, String> ignoringCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    Names plain = new Names(null, new ReadOnlyMap(new HashMap<>()), null);
 
     assertRefused(new Names(null, new ReadOnlyMap(ignoringCase), null), "Names.map");
     assertRefused(new Names(null, new ReadOnlyMap(new IdentityHashMap<>()), null), "Names.map");
-    assertThat(copyState(Names.class, plain)).isEqualTo(plain);
+    assertRefused(new Names(null, Collections.unmodifiableMap(ignoringCase), null), "Names.map");
+    assertRefused(
+        new Names(null, Collections.unmodifiableMap(new IdentityHashMap<>()), null), "Names.map");
   }
 
   record ConcurrentCounts(ConcurrentMap<Month, Integer> byMonth) {}
@@ -490,5 +507,72 @@ class SilentChangeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> writeState((Class<T>) value.getClass(), value))
         .withMessageStartingWith(path);
+  }
+
+  sealed interface Status {}
+
+  static final class Open implements Status {
+    static final Open INSTANCE = new Open();
+
+    private Open() {}
+  }
+
+  static final class Grade implements Status {
+    static final Grade LOW = new Grade("low");
+    static final Grade HIGH = new Grade("high");
+
+    final String name;
+
+    private Grade(String name) {
+      this.name = name;
+    }
+  }
+
+  static final class Lazy implements Status {
+    private static final class Holder {
+      static final Lazy INSTANCE = new Lazy();
+    }
+  }
+
+  record Statuses(List<Status> all) {}
+
+  @Test
+  void immutableConstantComesBackAsTheSameInstance() {
+    Statuses value =
+        new Statuses(
+            List.of(Open.INSTANCE, Grade.HIGH, Grade.LOW, Open.INSTANCE, Lazy.Holder.INSTANCE));
+    Codec<Statuses> codec = Codec.json(Statuses.class);
+    byte[] packed = writeState(Statuses.class, value);
+
+    assertThat(StoredState.readState(Statuses.class, packed)).isEqualTo(value);
+    assertThat(StoredState.readState(Statuses.class, VersionedCodec.unpackValue(packed)))
+        .isEqualTo(value);
+    assertThat(codec.decode(codec.encode(value))).isEqualTo(value);
+  }
+
+  static final class Registry {
+    static final Registry SHARED = new Registry();
+
+    final List<String> names = new ArrayList<>();
+  }
+
+  static final class Unit {
+    private static Unit instance;
+
+    private Unit() {}
+
+    static synchronized Unit getInstance() {
+      instance = instance == null ? new Unit() : instance;
+      return instance;
+    }
+  }
+
+  record Singletons(Registry registry, Unit unit) {}
+
+  @Test
+  void constantThatCannotBeRestoredIsRefused() {
+    assertRefused(new Singletons(Registry.SHARED, null), "Singletons.registry");
+    assertRefused(new Singletons(null, Unit.getInstance()), "Singletons.unit");
+    assertThat(copyState(Registry.class, new Registry())).isNotSameAs(Registry.SHARED);
   }
 }

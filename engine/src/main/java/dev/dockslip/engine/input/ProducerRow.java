@@ -75,9 +75,6 @@ public final class ProducerRow {
   /** Null unless this is a named producer that has sent a batch at format 4. */
   @Nullable ChecksumRanges checksumRanges;
 
-  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
-  long reportedGapPosition;
-
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 

@@ -17,6 +17,11 @@ public sealed interface Trigger {
     return null;
   }
 
+  /** Returns whether a release before data format 4 has stored the payload. */
+  default boolean isLegacy() {
+    return false;
+  }
+
   /** Returns a short description for operators. */
   String describe();
 
@@ -25,12 +30,13 @@ public sealed interface Trigger {
   static Trigger readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Event.TAG ->
+      case Event.FORMAT_3_TAG, Event.TAG ->
           new Event(
               reader.readString(),
               reader.readVarint(),
               reader.readBytes(),
-              TraceContext.readNullable(reader));
+              TraceContext.readNullable(reader),
+              tag == Event.FORMAT_3_TAG);
       case Timer.FORMAT_3_TAG -> Timer.readFields(reader);
       case Timer.TAG -> {
         Timer timer = Timer.readFields(reader);
@@ -45,9 +51,19 @@ public sealed interface Trigger {
 
   /** An event at {@code position} of a client's producer, or of another partition's outbox. */
   record Event(
-      String producerId, long position, byte[] payload, @Nullable TraceContext traceContext)
+      String producerId,
+      long position,
+      byte[] payload,
+      @Nullable TraceContext traceContext,
+      boolean isLegacy)
       implements Trigger {
-    private static final int TAG = 0;
+    private static final int FORMAT_3_TAG = 0;
+    private static final int TAG = 4;
+
+    public Event(
+        String producerId, long position, byte[] payload, @Nullable TraceContext traceContext) {
+      this(producerId, position, payload, traceContext, /* isLegacy= */ false);
+    }
 
     @Override
     public String describe() {
@@ -56,7 +72,11 @@ public sealed interface Trigger {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeString(producerId).writeVarint(position).writeBytes(payload);
+      writer
+          .writeByte(isLegacy ? FORMAT_3_TAG : TAG)
+          .writeString(producerId)
+          .writeVarint(position)
+          .writeBytes(payload);
       TraceContext.writeNullable(traceContext, writer);
     }
   }
@@ -66,26 +86,42 @@ public sealed interface Trigger {
    *
    * @param inputWatermark that of its firing, and otherwise the due time
    */
-  record Timer(String name, long dueTime, byte[] payload, long inputWatermark) implements Trigger {
+  record Timer(String name, long dueTime, byte[] payload, boolean isLegacy, long inputWatermark)
+      implements Trigger {
+    /** Set in the stored due time, which is below it, if data format 4 has written a payload. */
+    static final long PAYLOAD_MARK = 1L << 48;
+
     /** A firing without a watermark. Its handler has acted as if its inputs were complete. */
     private static final int FORMAT_3_TAG = 1;
 
     private static final int TAG = 3;
 
-    public Timer(String name, long dueTime, byte[] payload) {
-      this(name, dueTime, payload, dueTime);
+    public Timer(String name, long dueTime, byte[] payload, boolean isLegacy) {
+      this(name, dueTime, payload, isLegacy, dueTime);
     }
 
     Timer withInputWatermark(long watermark) {
-      return new Timer(name, dueTime, payload, Math.min(watermark, dueTime));
+      return new Timer(name, dueTime, payload, isLegacy, Math.min(watermark, dueTime));
+    }
+
+    public Timer(String name, long dueTime, byte[] payload) {
+      this(name, dueTime, payload, /* isLegacy= */ false);
     }
 
     static Timer readFields(ByteReader reader) {
-      return new Timer(reader.readString(), reader.readVarint(), reader.readBytes());
+      String name = reader.readString();
+      long markedTime = reader.readVarint();
+      byte[] payload = reader.readBytes();
+      return new Timer(
+          name,
+          markedTime & ~PAYLOAD_MARK,
+          payload,
+          payload.length > 0 && (markedTime & PAYLOAD_MARK) == 0);
     }
 
     void writeFields(ByteWriter writer) {
-      writer.writeString(name).writeVarint(dueTime).writeBytes(payload);
+      long mark = payload.length == 0 || isLegacy ? 0 : PAYLOAD_MARK;
+      writer.writeString(name).writeVarint(dueTime | mark).writeBytes(payload);
     }
 
     @Override

@@ -136,7 +136,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     startCluster();
     runFor(Duration.ofMinutes(5));
     assertThat(Instant.ofEpochMilli(getStream().readLastSegment().header().completeTimeMillis()))
-        .isBetween(getTrueTime().minusSeconds(31), getTrueTime());
+        .isBetween(getTrueTime().minusSeconds(11), getTrueTime());
   }
 
   @Test
@@ -167,9 +167,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     store.setAvailable(false);
     processEvent("key", "event");
     store.setAvailable(true);
-    getStream()
-        .writeSegment(
-            new Segment(new SegmentHeader(end.entry(), end.summary(), 0, 0), List.of(other)));
+    getStream().writeSegment(new Segment(new SegmentHeader(end, 0, 0), List.of(other)));
 
     findLeader().losePower();
     processEvent("key", "event");
