@@ -40,7 +40,9 @@ class OverloadTest extends LoadScenario {
     Load load = new Load("load", () -> createSubmission(workload));
     double capacity = load.measureCapacity();
     services.responder = _ -> RecordingServices.UNAVAILABLE;
-    createNames("key-", KEY_COUNT).forEach(key -> submitEvent(key, "call"));
+    for (String key : createNames("key-", KEY_COUNT)) {
+      var _ = submitEvent(key, "call");
+    }
     // Inboxes cannot take this rate, so they stay in use unless their keys become idle.
     load.eventsPerSecond = 0.8 * capacity;
     runFor(Duration.ofSeconds(3));
