@@ -1,4 +1,4 @@
-# EDGE-F5: a restart of a single Kafka broker makes a sink duplicate or lose emits (open)
+# EDGE-F5: a restart of a single Kafka broker makes a sink duplicate or lose emits
 
 **Found by** the independent client tester, with one Kafka 4.4.0 broker that is its own controller.
 
@@ -15,11 +15,7 @@ Three brokers with a separate controller were exact through 4 restarts. A full o
 The producer's next marker then decides those records, in each partition separately. The sink's next commit publishes aborted records, and
 the abort of its barrier discards a committed cursor. Why the broker skips the markers was not determined.
 
-**Not fixed, and not attempted.** After `initTransactions`, the sink could ask `describeProducers` for open transactions of its producer, and
-stop. That needs a further permission, can stop a healthy sink whose markers are merely late, and does not cover a producer that
-lives through the restart. Nor can the sink decide such records, since it does not know their transaction's outcome in every case.
+**Fix.** See [the verification of offsets and transactions](../kafka-verification.md).
 
-**Test.** `TransactionWriterTest.doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker`, an expected failure. It removes the marker from a stopped
-broker's log, since the restart itself is a race.
-
-**Workaround.** Stop the sink before the broker, or run several brokers with separate controllers.
+**Test.** `TransactionWriterTest.doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker`, which removes the marker from a stopped
+broker's log, since the restart itself is a race, and `doesNotReportACommitWhoseMarkersAreMissing`.

@@ -44,7 +44,7 @@ final class ClusterRequests {
   }
 
   /** Returns whether {@code failure}, or the failure that it wraps, has {@code reason}. */
-  static boolean hasReason(RuntimeException failure, DockslipException.Reason reason) {
+  static boolean hasReason(Throwable failure, DockslipException.Reason reason) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof DockslipException exception && exception.getReason() == reason;
   }

@@ -75,7 +75,10 @@ record ConnectorConfiguration(
             .orElse(SourceSettings.Start.EARLIEST),
         reader
             .readOptional(prefix + "dead-letter-topic", text -> parseOtherTopic(text, topic))
-            .orElse(null));
+            .orElse(null),
+        reader
+            .readOptional(prefix + "allow-compaction", ConnectorConfiguration::parseBoolean)
+            .orElse(false));
   }
 
   private static SinkSettings readSink(SettingsReader reader, String name) {
@@ -88,7 +91,12 @@ record ConnectorConfiguration(
         name,
         reader.readRequired(prefix + "output", text -> new Output<>(text, Codec.bytes()).name()),
         reader.readRequired(prefix + "topic", text -> parseOtherTopic(text, cursorTopic)),
-        cursorTopic);
+        cursorTopic,
+        reader
+            .readOptional(
+                prefix + "partition-count",
+                SettingsReader.createIntegerParser(1, Integer.MAX_VALUE))
+            .orElse(null));
   }
 
   private static Stream<String> findConnectorNames(SettingsReader reader, String prefix) {
@@ -118,6 +126,14 @@ record ConnectorConfiguration(
           "the connector already uses this topic for another purpose");
     }
     return parseTopic(text);
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new IllegalArgumentException("expected true or false");
+    };
   }
 
   private static SourceSettings.Start parseStart(String text) {

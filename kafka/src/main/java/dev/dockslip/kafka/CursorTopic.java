@@ -72,6 +72,10 @@ final class CursorTopic {
     }
   }
 
+  TopicPartition getPartition() {
+    return partition;
+  }
+
   void recordCommit() {
     hasCommitted = true;
   }
@@ -95,13 +99,11 @@ final class CursorTopic {
    * the log is the offset of a barrier record, which {@code producer} writes and aborts. The read
    * waits until every sink's transaction before that record is decided.
    */
-  Contents readLatestContents(KafkaProducer<byte[], byte[]> producer) throws InterruptedException {
+  Contents readLatestContents(SinkProducer producer) throws InterruptedException {
     var barrier =
         new ProducerRecord<>(
             partition.topic(), partition.partition(), BARRIER_KEY.getBytes(UTF_8), new byte[0]);
-    producer.beginTransaction();
-    long barrierOffset = KafkaRequests.awaitResult(producer.send(barrier)).offset();
-    producer.abortTransaction();
+    long barrierOffset = producer.abortRecord(barrier);
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
       return readContents(consumer, barrierOffset + 1);
     }

@@ -24,6 +24,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +36,11 @@ final class CursorTopicSetup {
   private static final Logger LOGGER = LoggerFactory.getLogger(CursorTopicSetup.class);
   private static final Duration PROPAGATION_DELAY = Duration.ofMillis(200);
 
-  /** Kafka never compacts the active segment, and a starting sink reads all of it. */
-  private static final int SEGMENT_BYTES = 16 << 20;
+  /**
+   * Kafka never compacts the active segment, and a new sink reads all of it. Hosted services refuse
+   * less than 50 MiB.
+   */
+  private static final int SEGMENT_BYTES = 64 << 20;
 
   /** Selects the more durable of two values of each setting. */
   private static final Map<String, LongBinaryOperator> SELECTORS_BY_SETTING =
@@ -62,7 +66,7 @@ final class CursorTopicSetup {
     Config outputConfig = readConfig(outputTopic);
     int outputReplicaCount = Collections.max(readReplicaCounts(output));
     if (!topicExists()) {
-      createTopic(selectDurableSettings(outputConfig, outputConfig), outputReplicaCount);
+      createTopic(outputConfig, outputReplicaCount);
     }
     checkReplicaCount(outputReplicaCount);
     while (true) {
@@ -120,16 +124,28 @@ final class CursorTopicSetup {
     }
   }
 
+  /** Omits the settings that the broker does not implement. */
   private static Map<String, String> selectDurableSettings(Config first, Config second) {
     Map<String, String> settings = new TreeMap<>();
-    settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    if (findValue(first, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG) != null) {
+      settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+    }
     SELECTORS_BY_SETTING.forEach(
         (name, selector) -> {
-          long firstValue = Long.parseLong(first.get(name).value());
-          long secondValue = Long.parseLong(second.get(name).value());
-          settings.put(name, Long.toString(selector.applyAsLong(firstValue, secondValue)));
+          String firstValue = findValue(first, name);
+          String secondValue = findValue(second, name);
+          if (firstValue != null && secondValue != null) {
+            long value =
+                selector.applyAsLong(Long.parseLong(firstValue), Long.parseLong(secondValue));
+            settings.put(name, Long.toString(value));
+          }
         });
     return settings;
+  }
+
+  private static @Nullable String findValue(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    return entry == null ? null : entry.value();
   }
 
   private Config readConfig(String topic) throws InterruptedException {
@@ -137,11 +153,12 @@ final class CursorTopicSetup {
   }
 
   /** Returns once a broker knows the topic. */
-  private void createTopic(Map<String, String> durableSettings, int replicaCount)
-      throws InterruptedException {
-    Map<String, String> settings = new TreeMap<>(durableSettings);
-    // This is the default of the flush intervals, which hosted services do not let users set.
-    settings.values().removeIf(Long.toString(Long.MAX_VALUE)::equals);
+  private void createTopic(Config outputConfig, int replicaCount) throws InterruptedException {
+    Map<String, String> settings = selectDurableSettings(outputConfig, outputConfig);
+    // The topic inherits the broker's defaults, some of which hosted services do not let users set.
+    outputConfig.entries().stream()
+        .filter(entry -> entry.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .forEach(entry -> settings.remove(entry.name(), entry.value()));
     settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
     settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
     NewTopic topic = new NewTopic(cursorTopic, 1, (short) replicaCount).configs(settings);

@@ -36,13 +36,6 @@ final class KafkaSink implements Connector {
   private static final int MAX_TRANSACTION_BATCH_COUNT = 64;
 
   /**
-   * The pause after each commit. Meanwhile the released handlers deliver their next batches, and
-   * the broker writes the transaction's markers. It delays records that arrive before that by
-   * {@code add.partitions.to.txn.retry.backoff.ms}, 20 ms by default.
-   */
-  private static final Duration TRANSACTION_PAUSE = Duration.ofMillis(4);
-
-  /**
    * How long a batch may wait for Kafka before this instance leaves the subscription. An instance
    * that cannot reach Kafka cannot learn of a successor, which needs all partitions.
    */
@@ -173,7 +166,6 @@ final class KafkaSink implements Connector {
       }
       storedPositions = writer.writeBatches(group.stream().map(PendingBatch::batch).toList());
       group.forEach(pending -> pending.commit().complete(null));
-      Thread.sleep(TRANSACTION_PAUSE);
     }
   }
 

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,7 +20,6 @@ import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -29,6 +27,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -37,16 +36,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Submits the committed records of one topic exactly once. All progress is stored in the cluster,
- * as the positions of named producers: for each topic partition one with its offset, one with its
- * leader epoch and one with its start offset, and one whose position is the fingerprint of the
- * topic's id. A later instance fences this one by opening the same producers, the last of these
- * first.
+ * as the position and {@link SourceToken} of one named producer per topic partition. A later
+ * instance fences this one by opening the same producers.
+ *
+ * <p>The producer of partition 0 is also the claim on the source. An instance opens it once, before
+ * any other, and ends a first run by storing its token after all others.
  */
 final class KafkaSource implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSource.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
   private static final long POSITION_UPDATE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long FENCE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration FINAL_UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Divided among the topic's partitions, down to the minimum. */
@@ -54,21 +54,11 @@ final class KafkaSource implements Connector {
 
   private static final long MIN_PARTITION_BUFFER_BYTES = 256 << 10;
 
-  /** This instance's hold on the source: the producer of the topic's fingerprint. */
-  private record Claim(Producer producer, long fingerprint) {
-    boolean isFirstRun() {
-      return producer.getHighestPosition() == 0;
-    }
-
-    /** Fails if a later instance has started. */
-    void checkCurrent() {
-      producer.advancePosition(0).join();
-    }
-
-    /** Ends the source's first run, and fails if a later instance has started. */
-    void storeFingerprint() {
-      producer.advancePosition(fingerprint).join();
-    }
+  /** What the cluster holds of earlier instances. */
+  private enum StoredState {
+    NONE,
+    FORMAT_3,
+    TOKENS
   }
 
   private final SourceSettings settings;
@@ -80,7 +70,13 @@ final class KafkaSource implements Connector {
   private final AdminClient admin;
   private final InvalidRecordPolicy invalidRecordPolicy;
   private final TopicIdReader topicIdReader;
+  private final Format3SourceState format3State;
   private KafkaConsumer<byte[], byte[]> consumer;
+  private ConnectionCounter openedConnections;
+  private long topicFingerprint;
+
+  /** Until then, closing must not store a token, which would end a first run. */
+  private boolean hasStoredTokens;
 
   /** Indexed by partition number. */
   private final List<SourcePartition> partitions = new ArrayList<>();
@@ -114,6 +110,8 @@ final class KafkaSource implements Connector {
     this.stopRequest = stopRequest;
     admin = clients.createAdmin();
     consumer = clients.createConsumer();
+    openedConnections = ConnectionCounter.ofOpenedConnections(consumer.metrics());
+    format3State = new Format3SourceState(suffix -> openProducer(suffix, 1, () -> {}));
     topicIdReader = clients.createTopicIdReader();
     invalidRecordPolicy = new InvalidRecordPolicy(settings, clients, admin, stopRequest);
   }
@@ -122,23 +120,19 @@ final class KafkaSource implements Connector {
   public void copyRecords() throws InterruptedException {
     invalidRecordPolicy.checkTopic();
     TopicDescription topic = describeTopic();
-    var rollbackDetector = new RollbackDetector(openProducer("opening-count", 1, () -> {}));
-    var claim =
-        new Claim(
-            openProducer("topic-id", 1, rollbackDetector::countOpening),
-            computeFingerprint(topic.topicId()));
-    rollbackDetector.recordClaimEpoch(claim.producer().getEpoch());
-    if (!claim.isFirstRun()) {
-      checkFingerprint(topic.topicId(), claim.producer().getHighestPosition());
-    }
+    checkNotCompacted();
+    topicFingerprint = computeFingerprint(topic.topicId());
+    Producer claim = openProducer("0", topic.partitions().size(), () -> {});
+    StoredState storedState = readStoredState(claim, topic.topicId());
     boolean hasStarted = false;
     while (true) {
       try {
-        addPartitions(topic, claim);
+        addPartitions(topic, claim, hasStarted ? StoredState.TOKENS : storedState);
         if (!hasStarted) {
-          restorePositions(claim, rollbackDetector);
+          restorePositions(storedState == StoredState.NONE);
           hasStarted = true;
         }
+        seekPartitions();
         copyUntilStopped(claim);
         return;
       } catch (CompletionException | DockslipException exception) {
@@ -146,68 +140,90 @@ final class KafkaSource implements Connector {
           throw exception;
         }
         // A predecessor may open a producer between its last check of the claim and its end.
-        claim.checkCurrent();
+        claim.checkNotFenced().join();
         LOGGER.warn(
             "Source {} opens its producers again: {}", settings.name(), exception.getMessage());
-        partitions.clear();
-        topic = describeTopic();
-        checkFingerprint(topic.topicId(), claim.fingerprint());
+        partitions.removeIf(partition -> partition.getTopicPartition().partition() > 0);
+        topic = describeUnchangedTopic();
       }
     }
   }
 
-  private void copyUntilStopped(Claim claim) throws InterruptedException {
+  private StoredState readStoredState(Producer claim, Uuid topicId) {
+    if (claim.findToken().isPresent()) {
+      return StoredState.TOKENS;
+    }
+    long storedFingerprint = format3State.readFingerprint();
+    if (storedFingerprint == 0) {
+      return StoredState.NONE;
+    }
+    checkFingerprint(topicId, storedFingerprint);
+    return StoredState.FORMAT_3;
+  }
+
+  private void copyUntilStopped(Producer claim) throws InterruptedException {
     LOGGER.info(
         "Source {} reads topic {} from offsets {}",
         settings.name(),
         settings.topic(),
-        partitions.stream().map(SourcePartition::getNextOffset).toList());
+        partitions.stream().map(SourcePartition::getUnreadOffset).toList());
     long updateTimeNanos = System.nanoTime();
-    long checkTimeNanos = updateTimeNanos + FENCE_CHECK_INTERVAL_NANOS;
+    long checkTimeNanos = updateTimeNanos + CHECK_INTERVAL_NANOS;
     while (!stopRequest.isDone()) {
-      ConsumerRecords<byte[], byte[]> records = pollRecords(claim);
+      ConsumerRecords<byte[], byte[]> records = pollRecords();
+      TopicDescription topic = describeUnchangedTopic();
       for (TopicPartition topicPartition : records.partitions()) {
-        SourcePartition partition = partitions.get(topicPartition.partition());
-        for (ConsumerRecord<byte[], byte[]> record : records.records(topicPartition)) {
-          partition.submitRecord(record);
-        }
+        partitions.get(topicPartition.partition()).submitRecords(records.records(topicPartition));
       }
       records
           .nextOffsets()
           .forEach(
               (topicPartition, next) ->
                   partitions.get(topicPartition.partition()).finishPoll(next));
+      if (topic.partitions().size() > partitions.size()) {
+        addPartitions(topic, claim, StoredState.TOKENS);
+        seekPartitions();
+      }
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
         partitions.forEach(SourcePartition::updatePosition);
       }
       if (System.nanoTime() - checkTimeNanos >= 0) {
-        checkTimeNanos = System.nanoTime() + FENCE_CHECK_INTERVAL_NANOS;
+        checkTimeNanos = System.nanoTime() + CHECK_INTERVAL_NANOS;
         // A restore fences all producers, so one reveals it even if no record arrives.
         partitions.getFirst().checkNotFenced();
+        checkNotCompacted();
       }
     }
   }
 
-  /** Chooses the offsets and leader epochs with which this instance starts. */
-  private void restorePositions(Claim claim, RollbackDetector rollbackDetector)
-      throws InterruptedException {
-    if (claim.isFirstRun() || skipsDeletedRecords) {
-      skipToStartOffsets(claim.isFirstRun());
-      storePositions().join();
-    }
-    if (claim.isFirstRun()) {
-      for (SourcePartition partition : partitions) {
-        storeStartOffset(partition, claim);
-      }
+  /** Chooses and stores the offsets and leader epochs with which this instance starts. */
+  private void restorePositions(boolean isFirstRun) throws InterruptedException {
+    boolean startsAtEnd = isFirstRun && settings.start() == SourceSettings.Start.LATEST;
+    if (isFirstRun || skipsDeletedRecords) {
+      Set<TopicPartition> assignment = consumer.assignment();
+      KafkaRequests.retryRequest(
+              "list the offsets of topic " + settings.topic(),
+              stopRequest,
+              () ->
+                  startsAtEnd
+                      ? consumer.endOffsets(assignment)
+                      : consumer.beginningOffsets(assignment))
+          .forEach(
+              (topicPartition, offset) -> {
+                SourcePartition partition = partitions.get(topicPartition.partition());
+                if (isFirstRun) {
+                  partition.startAt(offset);
+                } else {
+                  partition.skipDeletedRecords(offset);
+                }
+              });
     }
     // An interrupted first run may have stored an epoch that ends before this run's start offset.
-    boolean hasSkippedToEnd = claim.isFirstRun() && settings.start() == SourceSettings.Start.LATEST;
-    adoptLeaderEpochs(rollbackDetector.hasUncountedOpening() || hasSkippedToEnd);
-    rollbackDetector.acceptOpenings();
-    // Follows the start offsets, so that from now on even position 0 is binding.
-    claim.storeFingerprint();
-    partitions.forEach(this::seekPartition);
+    adoptLeaderEpochs(/* mayHaveStaleEpoch= */ startsAtEnd);
+    storePositions(partitions.subList(1, partitions.size())).join();
+    partitions.getFirst().storePosition().join();
+    hasStoredTokens = true;
   }
 
   /** Starts to track the partitions whose offsets were not reached by reading with an epoch. */
@@ -227,68 +243,36 @@ final class KafkaSource implements Connector {
                 partitions.get(topicPartition.partition()).adoptLeaderEpoch(end));
   }
 
-  private void skipToStartOffsets(boolean isFirstRun) throws InterruptedException {
-    boolean startsAtEnd = isFirstRun && settings.start() == SourceSettings.Start.LATEST;
-    Set<TopicPartition> assignment = consumer.assignment();
-    KafkaRequests.retryRequest(
-            "list the offsets of topic " + settings.topic(),
-            stopRequest,
-            () ->
-                startsAtEnd
-                    ? consumer.endOffsets(assignment)
-                    : consumer.beginningOffsets(assignment))
-        .forEach(
-            (topicPartition, startOffset) -> {
-              SourcePartition partition = partitions.get(topicPartition.partition());
-              if (!isFirstRun && startOffset > partition.getNextOffset()) {
-                LOGGER.warn(
-                    "Source {} skips the deleted offsets {} to {} of {}",
-                    settings.name(),
-                    partition.getNextOffset(),
-                    startOffset - 1,
-                    topicPartition);
-              }
-              partition.skipTo(startOffset);
-            });
-  }
-
-  /**
-   * A consumer follows a recreated topic without notice, at its old offsets. The id is therefore
-   * checked after each poll, and before the records are submitted.
-   */
-  private ConsumerRecords<byte[], byte[]> pollRecords(Claim claim) throws InterruptedException {
-    ConsumerRecords<byte[], byte[]> records =
-        KafkaRequests.retryRequest(
-            "read topic " + settings.topic(),
-            stopRequest,
-            () -> {
-              try {
-                return pollLeaders(claim.fingerprint());
-              } catch (RetriableException exception) {
-                checkFingerprint(describeTopic().topicId(), claim.fingerprint());
-                replaceConsumer();
-                throw exception;
-              }
-            });
-    TopicDescription topic = describeTopic();
-    checkFingerprint(topic.topicId(), claim.fingerprint());
-    if (topic.partitions().size() > partitions.size()) {
-      addPartitions(topic, claim);
-    }
-    return records;
+  private ConsumerRecords<byte[], byte[]> pollRecords() throws InterruptedException {
+    return KafkaRequests.retryRequest(
+        "read topic " + settings.topic(),
+        stopRequest,
+        () -> {
+          try {
+            return pollLeaders();
+          } catch (RetriableException exception) {
+            describeUnchangedTopic();
+            replaceConsumer();
+            throw exception;
+          }
+        });
   }
 
   /**
    * Polls, and asks the leaders that have answered for the topic's id. Other brokers may be stale.
    */
-  private ConsumerRecords<byte[], byte[]> pollLeaders(long fingerprint)
-      throws InterruptedException {
+  private ConsumerRecords<byte[], byte[]> pollLeaders() throws InterruptedException {
     try {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-      checkLeaders(records.nextOffsets().keySet(), fingerprint);
+      if (openedConnections.pollChange()) {
+        // A restored broker can have other records under the same topic id, offsets and epoch.
+        seekPartitions();
+        return ConsumerRecords.empty();
+      }
+      checkLeaders(records.nextOffsets().keySet());
       return records;
     } catch (OffsetOutOfRangeException exception) {
-      checkFingerprint(describeTopic().topicId(), fingerprint);
+      describeUnchangedTopic();
       if (exception instanceof LogTruncationException truncation
           && truncation.divergentOffsets().isEmpty()) {
         throw new NotLeaderOrFollowerException(
@@ -296,12 +280,14 @@ final class KafkaSource implements Connector {
                 .formatted(exception.partitions()),
             exception);
       }
-      checkLeaders(exception.partitions(), fingerprint);
-      throw describeMissingOffset(exception);
+      checkLeaders(exception.partitions());
+      skipReadOffsets(exception);
+      seekPartitions();
+      return ConsumerRecords.empty();
     }
   }
 
-  private void checkLeaders(Set<TopicPartition> polledPartitions, long fingerprint) {
+  private void checkLeaders(Set<TopicPartition> polledPartitions) {
     if (polledPartitions.isEmpty()) {
       return;
     }
@@ -318,7 +304,7 @@ final class KafkaSource implements Connector {
       leaders.add(leader);
     }
     for (Node leader : leaders) {
-      checkFingerprint(topicIdReader.readTopicId(leader, settings.topic()), fingerprint);
+      checkFingerprint(topicIdReader.readTopicId(leader, settings.topic()), topicFingerprint);
     }
   }
 
@@ -328,73 +314,40 @@ final class KafkaSource implements Connector {
     consumer =
         KafkaRequests.retryRequest(
             "create a consumer of topic " + settings.topic(), stopRequest, clients::createConsumer);
-    assignPartitions(0);
+    openedConnections = ConnectionCounter.ofOpenedConnections(consumer.metrics());
+    assignPartitions();
+    seekPartitions();
   }
 
   /**
    * Opens the producers of the new partitions. The claim is checked before each, to spare a
    * successor's producers, and after the last, so that any successor fences all of them.
    */
-  private void addPartitions(TopicDescription topic, Claim claim) {
-    Runnable checkClaim = claim::checkCurrent;
+  private void addPartitions(TopicDescription topic, Producer claim, StoredState storedState) {
+    Runnable checkClaim = () -> claim.checkNotFenced().join();
     int partitionCount = topic.partitions().size();
-    int previousCount = partitions.size();
-    for (int index = previousCount; index < partitionCount; index++) {
-      var topicPartition = new TopicPartition(topic.name(), index);
-      Producer producer = openProducer(Integer.toString(index), partitionCount, checkClaim);
-      // Opened second, so that its epoch covers every record that a predecessor has submitted.
-      Producer epochProducer = openProducer(index + "/leader-epoch", partitionCount, checkClaim);
-      var partition =
+    for (int index = partitions.size(); index < partitionCount; index++) {
+      Producer producer =
+          index == 0 ? claim : openProducer(Integer.toString(index), partitionCount, checkClaim);
+      SourceToken token = producer.findToken().map(SourceToken::decode).orElse(null);
+      if (token == null) {
+        token =
+            storedState == StoredState.FORMAT_3
+                ? format3State.readToken(index, topicFingerprint)
+                : SourceToken.createInitial(topicFingerprint);
+      }
+      checkFingerprint(topic.topicId(), token.topicFingerprint());
+      partitions.add(
           new SourcePartition(
-              topicPartition,
-              settings.keyType(),
+              new TopicPartition(topic.name(), index),
+              settings,
               producer,
-              new LeaderEpochTracker(topicPartition, epochProducer),
-              invalidRecordPolicy);
-      if (!claim.isFirstRun() && partition.getNextOffset() == 0) {
-        restoreStartOffset(partition, producer, claim);
-      }
-      partitions.add(partition);
+              token,
+              invalidRecordPolicy,
+              skipsTruncationCheck));
     }
-    assignPartitions(previousCount);
-    claim.checkCurrent();
-  }
-
-  /** Stores the next offset, plus 1, in a position that no recovery of other partitions lowers. */
-  private void storeStartOffset(SourcePartition partition, Claim claim) {
-    try (Producer marker = openStartOffsetProducer(partition, claim)) {
-      marker.advancePosition(partition.getNextOffset() + 1).join();
-    }
-  }
-
-  /** A recovery lowers the resume position to 0 if some recovered partition had no position. */
-  private void restoreStartOffset(SourcePartition partition, Producer producer, Claim claim) {
-    try (Producer marker = openStartOffsetProducer(partition, claim)) {
-      if (marker.getHighestPosition() > 0) {
-        partition.skipTo(marker.getHighestPosition() - 1);
-        return;
-      }
-      // The topic partition was added later, or an earlier release has made the first run.
-      OptionalLong offset = producer.findResumePositionOfBackup();
-      if (offset.equals(OptionalLong.of(0))) {
-        marker.advancePosition(1).join();
-      } else if (settings.start() == SourceSettings.Start.LATEST) {
-        partition.skipTo(offset.orElseThrow(() -> createUnknownStartException(partition)));
-      }
-    }
-  }
-
-  private IllegalStateException createUnknownStartException(SourcePartition partition) {
-    return new IllegalStateException(
-        "the restored partitions hold no offset of %s, and the release that first ran the source did not store where it started; set source.%s.start = earliest to send them all records from offset 0, or rename the source to continue at the topic's end"
-            .formatted(partition.getTopicPartition(), settings.name()));
-  }
-
-  private Producer openStartOffsetProducer(SourcePartition partition, Claim claim) {
-    String suffix = partition.getTopicPartition().partition() + "/start-offset";
-    Producer marker = openProducer(suffix, 1, claim::checkCurrent);
-    claim.checkCurrent();
-    return marker;
+    assignPartitions();
+    checkClaim.run();
   }
 
   private Producer openProducer(String suffix, int partitionCount, Runnable beforeAttempt) {
@@ -413,13 +366,45 @@ final class KafkaSource implements Connector {
         });
   }
 
-  private void assignPartitions(int firstNewIndex) {
+  private void assignPartitions() {
     consumer.assign(partitions.stream().map(SourcePartition::getTopicPartition).toList());
-    partitions.subList(firstNewIndex, partitions.size()).forEach(this::seekPartition);
   }
 
-  private void seekPartition(SourcePartition partition) {
-    consumer.seek(partition.getTopicPartition(), partition.getSeekPosition());
+  private void seekPartitions() {
+    partitions.forEach(
+        partition -> consumer.seek(partition.getTopicPartition(), partition.prepareSeek()));
+  }
+
+  /** Compaction leaves no trace of the unread records that it removes. */
+  private void checkNotCompacted() throws InterruptedException {
+    if (settings.allowsCompaction()) {
+      return;
+    }
+    String policy =
+        KafkaRequests.retryRequest(
+                "read the settings of topic " + settings.topic(),
+                stopRequest,
+                () -> {
+                  describeTopic();
+                  return KafkaRequests.readTopicConfig(admin, settings.topic());
+                })
+            .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+            .value();
+    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new IllegalStateException(
+          "topic %s has cleanup.policy=%s, so Kafka can remove records before the source reads them; set source.%s.allow-compaction = true if only the latest record of each key matters"
+              .formatted(settings.topic(), policy, settings.name()));
+    }
+  }
+
+  /**
+   * A consumer follows a recreated topic without notice, at its old offsets. The id is therefore
+   * checked after each poll, and before the records are submitted.
+   */
+  private TopicDescription describeUnchangedTopic() throws InterruptedException {
+    TopicDescription topic = describeTopic();
+    checkFingerprint(topic.topicId(), topicFingerprint);
+    return topic;
   }
 
   private TopicDescription describeTopic() throws InterruptedException {
@@ -436,22 +421,29 @@ final class KafkaSource implements Connector {
     }
   }
 
-  private IllegalStateException describeMissingOffset(OffsetOutOfRangeException exception) {
+  /** Continues if Kafka has deleted only records that the source has read, and throws otherwise. */
+  private void skipReadOffsets(OffsetOutOfRangeException exception) {
     Set<TopicPartition> affected =
         exception instanceof LogTruncationException truncation
             ? truncation.divergentOffsets().keySet()
             : exception.partitions();
-    TopicPartition partition = affected.iterator().next();
-    long offset = requireNonNull(exception.offsetOutOfRangePartitions().get(partition));
-    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
-    return offset < firstOffset
-        ? new IllegalStateException(
-            "offsets %d to %d of %s were deleted before the source read them; to continue without them, run once with --skip-deleted-records"
-                .formatted(offset, firstOffset - 1, partition))
-        : LeaderEpochTracker.createTruncationException(partition, offset);
+    TopicPartition topicPartition = affected.iterator().next();
+    SourcePartition partition = partitions.get(topicPartition.partition());
+    long offset = requireNonNull(exception.offsetOutOfRangePartitions().get(topicPartition));
+    long firstOffset =
+        requireNonNull(consumer.beginningOffsets(List.of(topicPartition)).get(topicPartition));
+    if (offset >= firstOffset) {
+      throw SourcePartition.createTruncationException(topicPartition, partition.getUnreadOffset());
+    }
+    if (firstOffset > partition.getUnreadOffset()) {
+      throw new IllegalStateException(
+          "offsets %d to %d of %s were deleted before the source read them; to continue without them, run once with --skip-deleted-records"
+              .formatted(partition.getUnreadOffset(), firstOffset - 1, topicPartition));
+    }
+    partition.skipDeletedRecords(firstOffset);
   }
 
-  private CompletableFuture<Void> storePositions() {
+  private static CompletableFuture<Void> storePositions(List<SourcePartition> partitions) {
     return CompletableFuture.allOf(
         partitions.stream()
             .map(SourcePartition::storePosition)
@@ -466,7 +458,9 @@ final class KafkaSource implements Connector {
   @Override
   public void close() {
     try {
-      storePositions().orTimeout(FINAL_UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+      storePositions(hasStoredTokens ? partitions : List.of())
+          .orTimeout(FINAL_UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
     } catch (CompletionException exception) {
       LOGGER.warn(
           "Source {} will read some records again, without applying them twice: {}",

@@ -3,6 +3,7 @@ package dev.dockslip.kafka;
 import dev.dockslip.client.Cursor;
 import java.util.Collections;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -11,9 +12,15 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param epoch counts the instances that have claimed the sink
  * @param positions by Dockslip partition, the last emit that is in the sink's topic
+ * @param topicPartitionCount over how many of the topic's partitions the keys are spread; null
+ *     before the first transaction, and in version 1
  */
-record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Position> positions) {
-  private static final int VERSION = 1;
+record SinkCheckpoint(
+    int version,
+    long epoch,
+    SortedMap<Integer, Position> positions,
+    @Nullable Integer topicPartitionCount) {
+  private static final int VERSION = 2;
 
   /** A {@link Cursor} without its epoch, since Kafka fences a sink's instances. */
   record Position(long sequence, long historyId) {
@@ -27,10 +34,11 @@ record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Position> posi
   }
 
   /** What a sink has before its first transaction. */
-  static final SinkCheckpoint ABSENT = new SinkCheckpoint(0, Collections.emptySortedMap());
+  static final SinkCheckpoint ABSENT = new SinkCheckpoint(0, Collections.emptySortedMap(), null);
 
-  SinkCheckpoint(long epoch, SortedMap<Integer, Position> positions) {
-    this(VERSION, epoch, positions);
+  SinkCheckpoint(
+      long epoch, SortedMap<Integer, Position> positions, @Nullable Integer topicPartitionCount) {
+    this(VERSION, epoch, positions, topicPartitionCount);
   }
 
   byte[] encode() {
@@ -40,9 +48,9 @@ record SinkCheckpoint(int version, long epoch, SortedMap<Integer, Position> posi
   static SinkCheckpoint decode(byte[] bytes) {
     try {
       int version = JsonMapper.shared().readTree(bytes).path("version").asInt(0);
-      if (version != VERSION) {
+      if (version < 1 || version > VERSION) {
         throw new IllegalStateException(
-            "the stored cursor has version " + version + "; expected " + VERSION);
+            "the stored cursor has version " + version + "; expected 1 to " + VERSION);
       }
       return JsonMapper.shared().readValue(bytes, SinkCheckpoint.class);
     } catch (JacksonException exception) {

@@ -3,13 +3,17 @@ package dev.dockslip.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -21,56 +25,112 @@ import org.slf4j.LoggerFactory;
 /**
  * Submits the records of one topic partition through a named producer. A record's position is its
  * offset plus 1, so the producer's resume position is the next offset to read.
+ *
+ * <p>An offset is trusted only with its content. Each seek returns to the last record that was
+ * read, which must be unchanged. The records that an earlier instance has submitted after that one
+ * are submitted again, so that the cluster compares them.
  */
 final class SourcePartition {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourcePartition.class);
+  private static final long NO_OFFSET = -1;
 
   private final TopicPartition topicPartition;
-  private final String keyType;
+  private final SourceSettings settings;
   private final Producer producer;
-  private final LeaderEpochTracker epochTracker;
   private final InvalidRecordPolicy invalidRecordPolicy;
+  private final boolean skipsTruncationCheck;
+  private final long topicFingerprint;
+
+  /** Earlier instances have handled every record below this offset. */
+  private final long resumeOffset;
 
   /** Earlier instances have submitted no record at or above this offset. */
   private final long submittedEndOffset;
 
+  /** Each update follows the previous one, so that nothing is stored after a failure. */
   private CompletableFuture<Void> positionUpdate = CompletableFuture.completedFuture(null);
+
   private CompletableFuture<Void> fenceCheck = CompletableFuture.completedFuture(null);
   private long storedOffset;
   private long nextOffset;
+  private long startOffset;
+  private LeaderEpoch leaderEpoch;
+  private @Nullable RecordChecksum lastRecord;
+
+  /** The record that the consumer must return again since its last seek. */
+  private @Nullable RecordChecksum expectedRecord;
+
+  /** An offset at which an earlier instance has read another record, or none. */
+  private volatile long conflictOffset = NO_OFFSET;
+
+  /**
+   * Whether the producer's next flush reports a conflict that {@link #skipsTruncationCheck} allows.
+   */
+  private final AtomicBoolean hasSkippedConflict = new AtomicBoolean();
 
   SourcePartition(
       TopicPartition topicPartition,
-      String keyType,
+      SourceSettings settings,
       Producer producer,
-      LeaderEpochTracker epochTracker,
-      InvalidRecordPolicy invalidRecordPolicy) {
+      SourceToken token,
+      InvalidRecordPolicy invalidRecordPolicy,
+      boolean skipsTruncationCheck) {
     this.topicPartition = topicPartition;
-    this.keyType = keyType;
+    this.settings = settings;
     this.producer = producer;
-    this.epochTracker = epochTracker;
     this.invalidRecordPolicy = invalidRecordPolicy;
+    this.skipsTruncationCheck = skipsTruncationCheck;
+    topicFingerprint = token.topicFingerprint();
+    startOffset = token.startOffset();
+    leaderEpoch = token.leaderEpoch();
+    lastRecord = skipsTruncationCheck ? null : token.lastRecord();
     submittedEndOffset = producer.getHighestPosition();
-    storedOffset = producer.getResumePosition();
-    nextOffset = storedOffset;
+    resumeOffset = findResumeOffset();
+    storedOffset = resumeOffset;
+    nextOffset =
+        lastRecord == null ? resumeOffset : Math.min(resumeOffset, lastRecord.offset() + 1);
+  }
+
+  /** A recovery lowers the resume position to 0 if some recovered partition had no position. */
+  private long findResumeOffset() {
+    if (producer.getResumePosition() > 0 || startOffset != SourceToken.UNKNOWN_OFFSET) {
+      return Math.max(producer.getResumePosition(), startOffset);
+    }
+    OptionalLong offset = producer.findResumePositionOfBackup();
+    if (offset.equals(OptionalLong.of(0))) {
+      startOffset = 0;
+    } else if (settings.start() == SourceSettings.Start.LATEST) {
+      return offset.orElseThrow(
+          () ->
+              new IllegalStateException(
+                  "the restored partitions hold no offset of %s, and the release that first ran the source did not store where it started; set source.%s.start = earliest to send them all records from offset 0, or rename the source to continue at the topic's end"
+                      .formatted(topicPartition, settings.name())));
+    }
+    return 0;
   }
 
   TopicPartition getTopicPartition() {
     return topicPartition;
   }
 
-  long getNextOffset() {
-    return nextOffset;
+  /** Returns the lowest offset that no instance has passed. */
+  long getUnreadOffset() {
+    return Math.max(nextOffset, resumeOffset);
   }
 
-  /** Returns the next offset, with the leader epoch against which the consumer validates it. */
-  OffsetAndMetadata getSeekPosition() {
-    return new OffsetAndMetadata(nextOffset, epochTracker.getEpoch(), "");
+  /**
+   * Returns where the consumer must continue, with the leader epoch against which it validates that
+   * offset, and expects the last record again.
+   */
+  OffsetAndMetadata prepareSeek() {
+    expectedRecord = lastRecord;
+    long offset = lastRecord == null ? nextOffset : Math.min(nextOffset, lastRecord.offset());
+    return new OffsetAndMetadata(offset, leaderEpoch.findNumber(), "");
   }
 
   /** Returns whether the source has passed offsets without knowing their leader epoch. */
   boolean lacksLeaderEpoch(boolean mayHaveStaleEpoch) {
-    return (mayHaveStaleEpoch || epochTracker.getEpoch().isEmpty()) && getReadEndOffset() > 0;
+    return (mayHaveStaleEpoch || leaderEpoch.equals(LeaderEpoch.UNKNOWN)) && getReadEndOffset() > 0;
   }
 
   /** Takes the offsets that were read to belong to the log that currently has {@code end}. */
@@ -80,16 +140,63 @@ final class SourcePartition {
           "%s ends at offset %d, before the source's offset %d, so Kafka has lost records, unless the broker that answered is cut off from its controller; new records at those offsets would count as duplicates"
               .formatted(topicPartition, end.offset(), getReadEndOffset()));
     }
-    end.leaderEpoch().ifPresent(epochTracker::adoptEpoch);
+    end.leaderEpoch().ifPresent(epoch -> leaderEpoch = LeaderEpoch.ofCurrentLeader(epoch));
   }
 
-  /** Blocks while the cluster applies backpressure. */
-  void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
+  /** Sets where a first run begins. */
+  void startAt(long offset) {
+    skipTo(offset);
+    startOffset = nextOffset;
+  }
+
+  /** Passes the records that Kafka has deleted. A seek must follow. */
+  void skipDeletedRecords(long firstOffset) {
+    if (firstOffset > getUnreadOffset()) {
+      LOGGER.warn(
+          "Source {} skips the deleted offsets {} to {} of {}",
+          settings.name(),
+          getUnreadOffset(),
+          firstOffset - 1,
+          topicPartition);
+    }
+    if (lastRecord != null && lastRecord.offset() < firstOffset) {
+      LOGGER.warn(
+          "Source {} cannot compare its last record of {}, because Kafka has deleted offset {}",
+          settings.name(),
+          topicPartition,
+          lastRecord.offset());
+      lastRecord = null;
+    }
+    skipTo(firstOffset);
+  }
+
+  /** Submits the records of one poll. Blocks while the cluster applies backpressure. */
+  void submitRecords(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+    ConsumerRecord<byte[], byte[]> lastHandled = null;
+    try {
+      for (ConsumerRecord<byte[], byte[]> record : records) {
+        checkNoConflict();
+        checkExpectedRecord(record.offset(), record);
+        if (record.offset() >= nextOffset) {
+          submitRecord(record);
+          lastHandled = record;
+        } else if (!RecordChecksum.compute(record).equals(lastRecord)) {
+          throw createReplacementException(record.offset());
+        }
+      }
+    } finally {
+      if (lastHandled != null) {
+        lastRecord = RecordChecksum.compute(lastHandled);
+      }
+    }
+  }
+
+  private void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
     if (record.leaderEpoch().isPresent()) {
       int epoch = record.leaderEpoch().get();
-      if (offset >= submittedEndOffset) {
-        epochTracker.checkUnreadRecord(epoch, offset);
+      if (offset >= submittedEndOffset && leaderEpoch.hasRecordAfter(epoch)) {
+        throw createTruncationException(topicPartition, offset);
       }
       observeEpoch(epoch, offset);
     }
@@ -98,28 +205,27 @@ final class SourcePartition {
     Submission submission;
     try {
       submission =
-          Submission.ofBytes(keyType, decodeKey(record.key()), requireValue(record.value()));
+          Submission.ofBytes(
+              settings.keyType(), decodeKey(record.key()), requireValue(record.value()));
     } catch (IllegalArgumentException exception) {
-      invalidRecordPolicy.handleRecord(record, requireNonNull(exception.getMessage()));
+      if (offset >= resumeOffset) {
+        invalidRecordPolicy.handleRecord(record, requireNonNull(exception.getMessage()));
+      }
       skipTo(offset + 1);
       return;
     }
     var _ =
         producer
             .submit(submission.withPosition(offset + 1))
-            .thenAccept(outcome -> logFailure(offset, outcome));
+            .thenAccept(outcome -> handleOutcome(offset, outcome));
     nextOffset = offset + 1;
   }
 
   /** Passes the offsets before {@code next}, which follows the records of a poll. */
   void finishPoll(OffsetAndMetadata next) {
+    checkExpectedRecord(next.offset() - 1, /* record= */ null);
     next.leaderEpoch().ifPresent(epoch -> observeEpoch(epoch, next.offset() - 1));
     skipTo(next.offset());
-  }
-
-  /** Passes offsets that hold no event, such as transaction markers and aborted records. */
-  void skipTo(long offset) {
-    nextOffset = Math.max(nextOffset, offset);
   }
 
   /**
@@ -130,8 +236,7 @@ final class SourcePartition {
     if (positionUpdate.isDone()) {
       positionUpdate.join();
       if (nextOffset > storedOffset) {
-        storedOffset = nextOffset;
-        positionUpdate = producer.advancePosition(nextOffset);
+        var _ = storePosition();
       }
     }
   }
@@ -144,25 +249,93 @@ final class SourcePartition {
     }
   }
 
-  /** Completes once every submitted record is durable, and the next offset is stored. */
+  /** Completes once every submitted record is durable, and the next offset and token are stored. */
   CompletableFuture<Void> storePosition() {
-    return producer.advancePosition(nextOffset);
+    long offset = nextOffset;
+    byte[] token = new SourceToken(topicFingerprint, startOffset, leaderEpoch, lastRecord).encode();
+    storedOffset = offset;
+    positionUpdate = positionUpdate.thenCompose(_ -> advancePosition(offset, token));
+    return positionUpdate;
   }
 
+  private CompletableFuture<Void> advancePosition(long offset, byte[] token) {
+    return producer
+        .advancePosition(offset, token)
+        .exceptionallyCompose(
+            failure -> {
+              checkNoConflict();
+              return ClusterRequests.hasReason(failure, DockslipException.Reason.CONFLICT)
+                      && hasSkippedConflict.getAndSet(false)
+                  ? advancePosition(offset, token)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  static IllegalStateException createTruncationException(TopicPartition partition, long offset) {
+    return new IllegalStateException(
+        "%s was truncated below the source's offset %d, so Kafka has lost records; new records at those offsets would count as duplicates"
+            .formatted(partition, offset));
+  }
+
+  private IllegalStateException createReplacementException(long offset) {
+    return new IllegalStateException(
+        "offset %d of %s no longer holds what the source has read there, so Kafka has lost records, as after a restore; new records at those offsets would count as duplicates"
+            .formatted(offset, topicPartition));
+  }
+
+  /** Takes in that the consumer has reached {@code offset}, which holds {@code record} or none. */
+  private void checkExpectedRecord(long offset, @Nullable ConsumerRecord<byte[], byte[]> record) {
+    if (expectedRecord == null || offset < expectedRecord.offset()) {
+      return;
+    }
+    boolean isUnchanged =
+        record != null && offset == expectedRecord.offset()
+            ? RecordChecksum.compute(record).equals(expectedRecord)
+            : settings.allowsCompaction();
+    if (!isUnchanged) {
+      throw createReplacementException(expectedRecord.offset());
+    }
+    expectedRecord = null;
+  }
+
+  private void checkNoConflict() {
+    if (conflictOffset != NO_OFFSET) {
+      throw createReplacementException(conflictOffset);
+    }
+  }
+
+  /** Checks the epoch of the batch at {@code offset}, and stores it before any of its records. */
   private void observeEpoch(int epoch, long offset) {
-    epochTracker.observeEpoch(epoch, offset, submittedEndOffset, () -> storePosition().join());
+    if (LeaderEpoch.ofRecord(epoch).code() <= leaderEpoch.code()) {
+      return;
+    }
+    if (offset >= submittedEndOffset) {
+      leaderEpoch = LeaderEpoch.ofRecord(epoch);
+      storePosition().join();
+    } else if (epoch > leaderEpoch.findNumber().orElse(epoch)) {
+      throw createTruncationException(topicPartition, submittedEndOffset);
+    }
+  }
+
+  /** Passes offsets that hold no event, such as transaction markers and aborted records. */
+  private void skipTo(long offset) {
+    nextOffset = Math.max(nextOffset, offset);
   }
 
   private long getReadEndOffset() {
-    return Math.max(nextOffset, submittedEndOffset);
+    return Math.max(getUnreadOffset(), submittedEndOffset);
   }
 
-  private void logFailure(long offset, Outcome outcome) {
+  private void handleOutcome(long offset, Outcome outcome) {
     if (outcome.status() == Outcome.Status.FAILED) {
       LOGGER.warn(
           "Offset {} of {} failed in its handler, and is among the cluster's dead letters",
           offset,
           topicPartition);
+    } else if (outcome.status() == Outcome.Status.CONFLICT && skipsTruncationCheck) {
+      hasSkippedConflict.set(true);
+    } else if (outcome.status() == Outcome.Status.CONFLICT) {
+      conflictOffset = offset;
     }
   }
 

@@ -8,9 +8,20 @@ import org.jspecify.annotations.Nullable;
  * @param name identifies the source's positions in the cluster
  * @param start where the first run begins
  * @param deadLetterTopic receives the records that cannot be events; if null, they stop the source
+ * @param allowsCompaction whether compaction may remove records before the source has read them
  */
 record SourceSettings(
-    String name, String topic, String keyType, Start start, @Nullable String deadLetterTopic) {
+    String name,
+    String topic,
+    String keyType,
+    Start start,
+    @Nullable String deadLetterTopic,
+    boolean allowsCompaction) {
+  SourceSettings(
+      String name, String topic, String keyType, Start start, @Nullable String deadLetterTopic) {
+    this(name, topic, keyType, start, deadLetterTopic, /* allowsCompaction= */ false);
+  }
+
   enum Start {
     EARLIEST,
     LATEST

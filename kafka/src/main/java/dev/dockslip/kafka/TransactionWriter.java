@@ -1,11 +1,14 @@
 package dev.dockslip.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -14,10 +17,13 @@ import java.util.UUID;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes emits and the cursors that follow them in one Kafka transaction. Not thread-safe.
@@ -31,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * tell that from a successor, each one announces itself before it initializes.
  */
 final class TransactionWriter implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionWriter.class);
+
   private final SinkSettings settings;
   private final String transactionalId;
   private final KafkaClients clients;
@@ -38,7 +46,7 @@ final class TransactionWriter implements AutoCloseable {
   private final AdminClient admin;
   private final CursorTopic cursorTopic;
   private SinkCheckpoint checkpoint = SinkCheckpoint.ABSENT;
-  private @Nullable KafkaProducer<byte[], byte[]> producer;
+  private @Nullable SinkProducer producer;
 
   TransactionWriter(
       SinkSettings settings, UUID clusterId, KafkaClients clients, Future<?> stopRequest) {
@@ -93,7 +101,7 @@ final class TransactionWriter implements AutoCloseable {
     }
   }
 
-  private KafkaProducer<byte[], byte[]> openProducer() throws InterruptedException {
+  private SinkProducer openProducer() throws InterruptedException {
     if (cursorTopic.hasAnnouncedInstance()) {
       // Initializing would abort the successor's transaction.
       checkNotSuperseded();
@@ -101,14 +109,24 @@ final class TransactionWriter implements AutoCloseable {
     if (!cursorTopic.hasCommitted()) {
       cursorTopic.announceInstance();
     }
-    KafkaProducer<byte[], byte[]> newProducer = clients.createProducer(transactionalId);
+    int partitionCount = KafkaRequests.describeTopic(admin, settings.topic()).partitions().size();
+    List<TopicPartition> partitions = new ArrayList<>(List.of(cursorTopic.getPartition()));
+    for (int index = 0; index < partitionCount; index++) {
+      partitions.add(new TopicPartition(settings.topic(), index));
+    }
+    var newProducer =
+        new SinkProducer(
+            clients.createProducer(transactionalId),
+            new TransactionMarkers(admin, transactionalId));
     producer = newProducer;
-    newProducer.initTransactions();
+    newProducer.initialize(partitions);
     CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);
     checkNotSuperseded(contents);
     SinkCheckpoint stored = contents.checkpoint();
     if (!cursorTopic.hasCommitted()) {
-      checkpoint = new SinkCheckpoint(stored.epoch() + 1, stored.positions());
+      checkpoint =
+          new SinkCheckpoint(
+              stored.epoch() + 1, stored.positions(), selectPartitionCount(stored, partitionCount));
     } else if (stored.epoch() < checkpoint.epoch()) {
       throw new IllegalStateException(
           "topic " + settings.cursorTopic() + " has lost the record with key " + transactionalId);
@@ -118,18 +136,40 @@ final class TransactionWriter implements AutoCloseable {
     return newProducer;
   }
 
-  private void commitBatches(
-      KafkaProducer<byte[], byte[]> transaction, List<EmitBatch<byte[]>> batches)
+  /** Another count would move keys, whose new records could be read before their old ones. */
+  private int selectPartitionCount(SinkCheckpoint stored, int topicPartitionCount) {
+    int count =
+        requireNonNullElse(
+            settings.partitionCount(),
+            requireNonNullElse(stored.topicPartitionCount(), topicPartitionCount));
+    if (count > topicPartitionCount) {
+      throw new IllegalStateException(
+          "the sink spreads its keys over %d partitions, but topic %s has %d; set sink.%s.partition-count to at most that"
+              .formatted(count, settings.topic(), topicPartitionCount, settings.name()));
+    }
+    if (count < topicPartitionCount) {
+      LOGGER.warn(
+          "Sink {} writes to the first {} of the {} partitions of topic {}, to keep each key's order. To use all, stop it, let the consumers catch up, and set sink.{}.partition-count",
+          settings.name(),
+          count,
+          topicPartitionCount,
+          settings.topic(),
+          settings.name());
+    }
+    return count;
+  }
+
+  private void commitBatches(SinkProducer transaction, List<EmitBatch<byte[]>> batches)
       throws InterruptedException {
     SortedMap<Integer, Position> nextPositions = new TreeMap<>(checkpoint.positions());
-    transaction.beginTransaction();
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (EmitBatch<byte[]> batch : batches) {
       Position previous = Position.of(batch.previousCursor());
       Position next = Position.of(batch.getNextCursor());
       Position stored = nextPositions.getOrDefault(batch.partition(), previous);
       if (stored.equals(previous)) {
         for (Emitted<byte[]> emit : batch.emits()) {
-          sendRecord(transaction, createRecord(emit));
+          records.add(createRecord(emit));
         }
         nextPositions.put(batch.partition(), next);
       } else if (!stored.equals(next)) {
@@ -138,27 +178,19 @@ final class TransactionWriter implements AutoCloseable {
                 .formatted(batch.partition(), previous.sequence(), stored.sequence()));
       }
     }
-    SinkCheckpoint nextCheckpoint = new SinkCheckpoint(checkpoint.epoch(), nextPositions);
-    sendRecord(transaction, cursorTopic.createRecord(nextCheckpoint));
-    transaction.commitTransaction();
+    SinkCheckpoint nextCheckpoint =
+        new SinkCheckpoint(checkpoint.epoch(), nextPositions, checkpoint.topicPartitionCount());
+    records.add(cursorTopic.createRecord(nextCheckpoint));
+    transaction.commitRecords(records);
     checkpoint = nextCheckpoint;
     cursorTopic.recordCommit();
   }
 
-  /**
-   * A send that fails later also fails the commit. One that fails at once may have blocked long.
-   */
-  private static void sendRecord(
-      KafkaProducer<byte[], byte[]> transaction, ProducerRecord<byte[], byte[]> record)
-      throws InterruptedException {
-    Future<?> result = transaction.send(record);
-    if (result.isDone()) {
-      KafkaRequests.awaitResult(result);
-    }
-  }
-
   private ProducerRecord<byte[], byte[]> createRecord(Emitted<byte[]> emit) {
-    var record = new ProducerRecord<>(settings.topic(), emit.key().getBytes(UTF_8), emit.value());
+    byte[] key = emit.key().getBytes(UTF_8);
+    int partition =
+        BuiltInPartitioner.partitionForKey(key, requireNonNull(checkpoint.topicPartitionCount()));
+    var record = new ProducerRecord<>(settings.topic(), partition, key, emit.value());
     record
         .headers()
         .add("dockslip-key-type", emit.keyType().getBytes(UTF_8))
@@ -168,7 +200,7 @@ final class TransactionWriter implements AutoCloseable {
 
   private void closeProducer() {
     if (producer != null) {
-      producer.close(Duration.ZERO);
+      producer.close();
       producer = null;
     }
   }

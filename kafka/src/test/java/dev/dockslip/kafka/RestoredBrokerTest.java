@@ -1,17 +1,19 @@
 package dev.dockslip.kafka;
 
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.dockslip.kafka.local.LocalBroker;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,40 +27,26 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(KafkaFixture.Resolver.class)
 @Timeout(180)
 class RestoredBrokerTest {
-  private static final String TOPIC = "restored-broker";
-
+  private final String topic = "restored-" + UUID.randomUUID();
   private final KafkaFixture fixture;
   private final Path directory;
   private final LocalBroker broker;
 
   RestoredBrokerTest(KafkaFixture fixture) throws IOException, InterruptedException {
     this.fixture = fixture;
-    directory = fixture.directory.resolve(TOPIC);
+    directory = fixture.directory.resolve(topic);
     broker = new LocalBroker(directory, KafkaFixture.JVM_OPTIONS);
   }
 
   @BeforeEach
   @Timeout(300)
-  void restoreBroker() throws IOException, InterruptedException {
-    Path logs = directory.resolve("logs");
-    Path backup = directory.resolve("backup");
-    broker.createTopic(TOPIC, 1);
-    sendPings(broker, TOPIC, 0, 2);
+  void backUpBroker() throws IOException, InterruptedException {
+    broker.createTopic(topic, 1);
+    sendPings(broker, topic, 0, 2);
     broker.close();
-    copyDirectory(logs, backup);
+    copyDirectory(directory.resolve("logs"), directory.resolve("backup"));
     broker.restart();
-    sendPings(broker, TOPIC, 0, 2);
-    try (var source = RunningConnector.startSource(TOPIC, fixture.client, broker.getClients())) {
-      source.expectWhileRunning("4 events", () -> fixture.readEventCount(TOPIC) == 4);
-    }
-    int readEpoch = readLeaderEpoch(3);
-    broker.close();
-    Files.move(logs, directory.resolve("lost"));
-    Files.move(backup, logs);
-    broker.restart();
-    sendPings(broker, TOPIC, 0, 4);
-    // A broker that misses its heartbeats starts a further epoch, which reveals the truncation.
-    assumeTrue(readLeaderEpoch(3) == readEpoch, "the restored broker has another leader epoch");
+    sendPings(broker, topic, 0, 2);
   }
 
   @AfterEach
@@ -67,24 +55,72 @@ class RestoredBrokerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "EDGE-F4", message = "the connector has continued")
-  void stopsAtRecordsThatRepeatTheOffsetsAndLeaderEpochOfLostOnes() throws InterruptedException {
-    try (var source = RunningConnector.startSource(TOPIC, fixture.client, broker.getClients())) {
-      source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(TOPIC) > 4);
+  void stopsAtRecordsThatRepeatTheOffsetsAndLeaderEpochOfLostOnes() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
+      source.expectWhileRunning("4 events", () -> fixture.readEventCount(topic) == 4);
+    }
+    restoreBroker();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
+        source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(topic) > 4);
+      }
+    }
+
+    var settings =
+        new SourceSettings(topic, topic, "shipment", SourceSettings.Start.EARLIEST, null);
+    try (var source =
+        new RunningConnector(
+            stop ->
+                new KafkaSource(
+                    settings, false, true, fixture.client, broker.getClients(), stop))) {
+      source.expectWhileRunning("6 events", () -> fixture.readEventCount(topic) == 6);
     }
   }
 
-  private int readLeaderEpoch(long offset) {
-    var partition = new TopicPartition(TOPIC, 0);
-    try (var consumer = broker.getClients().createConsumer()) {
-      consumer.assign(LocalBroker.listPartitions(TOPIC, 1));
-      consumer.seek(partition, offset);
-      ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
-      while (records.isEmpty()) {
-        records = consumer.poll(Duration.ofMillis(100));
+  @Test
+  void sourceThatRunsThroughTheRestoreStops() throws Exception {
+    var pollLock = new ReentrantLock(/* fair= */ true);
+    var clients =
+        new KafkaClients(Map.of("bootstrap.servers", broker.getAddress())) {
+          @Override
+          public KafkaConsumer<byte[], byte[]> createConsumer() {
+            return new KafkaConsumer<>(
+                Map.of("bootstrap.servers", broker.getAddress(), "auto.offset.reset", "none"),
+                new ByteArrayDeserializer(),
+                new ByteArrayDeserializer()) {
+              @Override
+              public ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+                pollLock.lock();
+                try {
+                  return super.poll(timeout);
+                } finally {
+                  pollLock.unlock();
+                }
+              }
+            };
+          }
+        };
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      source.expectWhileRunning("4 events", () -> fixture.readEventCount(topic) == 4);
+      // The source does not see the restored log before it has passed the source's offset.
+      pollLock.lock();
+      try {
+        restoreBroker();
+      } finally {
+        pollLock.unlock();
       }
-      return records.records(partition).getFirst().leaderEpoch().orElseThrow();
+
+      source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(topic) > 4);
     }
+  }
+
+  private void restoreBroker() throws IOException, InterruptedException {
+    broker.close();
+    Files.move(directory.resolve("logs"), directory.resolve("lost"));
+    Files.move(directory.resolve("backup"), directory.resolve("logs"));
+    broker.restart();
+    sendPings(broker, topic, 0, 4);
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

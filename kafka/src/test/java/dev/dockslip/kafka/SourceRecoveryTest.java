@@ -8,6 +8,7 @@ import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.server.cluster.LocalNode;
 import java.time.Duration;
 import java.util.Collection;
@@ -47,7 +48,7 @@ class SourceRecoveryTest {
   void supersededSourceDoesNotFenceSuccessorOnAddedPartition() throws Exception {
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
       expectEventCount(source, 1);
-      openProducer("topic-id");
+      openProducer("0");
       Producer successor = openProducer("1");
 
       addPartitionWithPing();
@@ -59,33 +60,93 @@ class SourceRecoveryTest {
 
   @Test
   void supersededFirstRunDoesNotStoreEndOfTopic() throws Exception {
-    // Like a paused process, it has opened the partition's producer after its successor's claim.
-    try (var source = startAtEnd(() -> openProducer("topic-id"))) {
+    addPartitionWithPing();
+    // Like a paused process, it may have opened partition 1's producer after its successor's claim.
+    try (var source = startAtEnd(() -> openProducer("0"))) {
       source.expectFailure("FENCED", () -> false);
     }
 
     assertThat(openProducer("0").getHighestPosition()).as("stored offset").isZero();
+    assertThat(openProducer("1").getHighestPosition()).as("stored offset").isZero();
   }
 
   @Test
   void firstRunReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
+    addPartitionWithPing();
     CompletableFuture<Void> termination;
-    try (var source = startAtEnd(() -> openProducer("0"))) {
+    try (var source = startAtEnd(() -> openProducer("1"))) {
       termination = source.getTermination();
     }
 
     termination.join();
     assertThat(openProducer("0").getResumePosition()).isEqualTo(1);
+    assertThat(openProducer("1").getResumePosition()).isEqualTo(1);
   }
 
   @Test
   void sourceReopensPartitionThatPredecessorHasOpenedLate() throws Exception {
+    addPartitionWithPing();
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
-      expectEventCount(source, 1);
+      expectEventCount(source, 2);
 
-      openProducer("0");
+      openProducer("1");
+      sendPings(fixture.broker, topic, 1, 1);
       sendPings(fixture.broker, topic, 0, 1);
 
+      expectEventCount(source, 4);
+    }
+  }
+
+  @Test
+  void stopsIfARecordAfterItsTokenDiffersFromTheSubmittedOne() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 1);
+    }
+    try (Producer killedInstance = openProducer("0")) {
+      byte[] lost = KafkaFixture.createPing(topic, topic, "lost").value();
+      var _ = killedInstance.submit(Submission.ofBytes("shipment", topic, lost).withPosition(2));
+    }
+    sendPings(fixture.broker, topic, 0, 1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+        source.expectFailure("offset 1 of .* no longer holds", () -> false);
+      }
+    }
+
+    sendPings(fixture.broker, topic, 0, 1);
+    var settings =
+        new SourceSettings(topic, topic, "shipment", SourceSettings.Start.EARLIEST, null);
+    try (var source =
+        new RunningConnector(
+            stop -> new KafkaSource(settings, false, true, fixture.client, clients, stop))) {
+      expectEventCount(source, 3);
+    }
+  }
+
+  @Test
+  void readsACompactedTopicOnlyIfAllowed() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 1);
+      fixture.configureTopic(topic, Map.of("cleanup.policy", "delete,compact"));
+      source.expectFailure("allow-compaction", () -> false);
+    }
+    sendPings(fixture.broker, topic, 0, 1);
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      source.expectFailure("allow-compaction", () -> fixture.readEventCount(topic) > 1);
+    }
+
+    var settings =
+        new SourceSettings(
+            topic,
+            topic,
+            "shipment",
+            SourceSettings.Start.EARLIEST,
+            null,
+            /* allowsCompaction= */ true);
+    try (var source =
+        new RunningConnector(
+            stop -> new KafkaSource(settings, false, fixture.client, clients, stop))) {
       expectEventCount(source, 2);
     }
   }

@@ -74,10 +74,19 @@ class SourceRestoreTest {
   @Test
   void startOffsetIsStoredApartFromResumePosition() throws Exception {
     startSource(fixture.client, "first").close();
-    long position = openProducer(fixture.client, "first", "0/start-offset").getHighestPosition();
-    assertThat(position).as("stored start offset").isPositive();
+    byte[] token = openProducer(fixture.client, "first", "0").findToken().orElseThrow();
 
-    openProducer(fixture.client, "test", "0/start-offset").advancePosition(position).join();
+    openProducer(fixture.client, "test", "0").advancePosition(0, token).join();
+    sendPings(fixture.broker, topic, 0, 1);
+
+    expectOneEvent(fixture.client);
+  }
+
+  @Test
+  void startOffsetOfFormat3IsKept() throws Exception {
+    openProducer(fixture.client, "test", "0/start-offset")
+        .advancePosition(OLD_RECORD_COUNT + 1)
+        .join();
     storeFingerprint(fixture.client);
     sendPings(fixture.broker, topic, 0, 1);
 

@@ -1,9 +1,7 @@
 package dev.dockslip.kafka;
 
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
@@ -37,7 +35,7 @@ class SourceTruncationTest {
   private static final String STOPPED_TOPIC = "truncated-stopped";
   private static final String KILLED_TOPIC = "truncated-killed";
   private static final String INTACT_TOPIC = "truncated-not";
-  private static final String ROLLED_BACK_TOPIC = "truncated-not-rolled-back";
+  private static final String FORMAT_3_TOPIC = "truncated-format-3";
   private static final String ABORTED_TOPIC = "truncated-not-aborted";
   private static final String FIRST_RUN_TOPIC = "truncated-not-first-run";
 
@@ -55,7 +53,7 @@ class SourceTruncationTest {
             STOPPED_TOPIC,
             KILLED_TOPIC,
             INTACT_TOPIC,
-            ROLLED_BACK_TOPIC,
+            FORMAT_3_TOPIC,
             ABORTED_TOPIC,
             FIRST_RUN_TOPIC);
     Map<String, Long> flushedSizes = new HashMap<>();
@@ -73,7 +71,7 @@ class SourceTruncationTest {
       }
     }
     fixture.broker.close();
-    for (String topic : List.of(STOPPED_TOPIC, KILLED_TOPIC)) {
+    for (String topic : List.of(STOPPED_TOPIC, KILLED_TOPIC, FORMAT_3_TOPIC)) {
       try (FileChannel segment = FileChannel.open(getSegment(topic), StandardOpenOption.WRITE)) {
         segment.truncate(flushedSizes.get(topic));
       }
@@ -105,46 +103,48 @@ class SourceTruncationTest {
   }
 
   @Test
-  void continuesAfterReleaseWithoutLeaderEpochsHasReadNewEpoch() throws InterruptedException {
-    String topic = ROLLED_BACK_TOPIC;
-    fixture
-        .client
-        .openProducer(ProducerSettings.named("kafka/" + topic + "/" + topic + "/topic-id"))
-        .close();
-    submitWithoutResumePosition(topic, 5);
+  void stopsAtTruncationBelowThePositionOfFormat3() throws InterruptedException {
+    SourceSettings settings = createSettings("old", FORMAT_3_TOPIC, SourceSettings.Start.EARLIEST);
+    String prefix = settings.getProducerPrefix();
+    storePosition(prefix + "topic-id", readFingerprint(FORMAT_3_TOPIC));
+    storePosition(prefix + "0", 4);
+    storePosition(
+        prefix + "0/leader-epoch", LeaderEpoch.ofRecord(readFirstEpoch(FORMAT_3_TOPIC)).code());
 
-    expectEventCount(topic, 8);
-    sendPings(fixture.broker, topic, 0, 1);
-    expectEventCount(topic, 9);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      try (var source =
+          new RunningConnector(
+              stop ->
+                  new KafkaSource(
+                      settings, false, fixture.client, fixture.broker.getClients(), stop))) {
+        source.expectFailure(
+            "Kafka has lost records", () -> fixture.readEventCount(FORMAT_3_TOPIC) > 4);
+      }
+    }
   }
 
   @Test
-  void continuesAfterFailureToStoreLeaderEpochThatStartsWithoutEvent() throws InterruptedException {
+  void continuesAfterKillThatFollowsALeaderEpochThatStartsWithoutEvent()
+      throws InterruptedException {
     String topic = ABORTED_TOPIC;
     var topicPartition = new TopicPartition(topic, 0);
-    String prefix = "kafka/" + topic + "/" + topic + "/0";
-    Producer producer = fixture.client.openProducer(ProducerSettings.named(prefix));
-    ProducerSettings epochSettings = ProducerSettings.named(prefix + "/leader-epoch");
-    var tracker =
-        new LeaderEpochTracker(topicPartition, fixture.client.openProducer(epochSettings));
-    // Fences the tracker's producer, so only the first of the source's two commits succeeds.
-    fixture.client.openProducer(epochSettings).close();
+    SourceSettings settings = createSettings(topic, topic, SourceSettings.Start.EARLIEST);
+    Producer producer =
+        fixture.client.openProducer(ProducerSettings.named(settings.getProducerPrefix() + "0"));
     try (var reader = fixture.createReader(topic, 1);
         var policy =
             new InvalidRecordPolicy(
-                createSettings(topic, topic, SourceSettings.Start.EARLIEST),
-                fixture.broker.getClients(),
-                fixture.admin,
-                new CompletableFuture<>())) {
-      var partition = new SourcePartition(topicPartition, "shipment", producer, tracker, policy);
-      reader.seek(topicPartition, partition.getNextOffset());
+                settings, fixture.broker.getClients(), fixture.admin, new CompletableFuture<>())) {
+      SourceToken token = SourceToken.decode(producer.findToken().orElseThrow());
+      var partition = new SourcePartition(topicPartition, settings, producer, token, policy, false);
+      reader.seek(topicPartition, partition.getUnreadOffset());
       List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
       while (records.isEmpty()) {
         reader.poll(Duration.ofMillis(100)).forEach(records::add);
       }
-      assertThatThrownBy(() -> partition.submitRecord(records.getFirst()))
-          .hasCauseInstanceOf(DockslipException.class);
-      partition.storePosition().join();
+      partition.submitRecords(records.subList(0, 1));
+      // Stores the position without a token, as the batch of a later record does.
+      producer.close();
     }
 
     expectEventCount(topic, 8);
@@ -154,9 +154,8 @@ class SourceTruncationTest {
   void repeatedFirstRunAdoptsTheLeaderEpochOfItsNewStartOffset() throws InterruptedException {
     String topic = FIRST_RUN_TOPIC;
     SourceSettings settings = createSettings("latest", topic, SourceSettings.Start.LATEST);
-    // The positions of a first run that ended in leader epoch 0, before it stored the topic's id.
+    // The positions of a first run that ended before it stored its token.
     storePosition(settings.getProducerPrefix() + "0", 4);
-    storePosition(settings.getProducerPrefix() + "0/leader-epoch", 1);
 
     try (var source =
         new RunningConnector(
@@ -173,6 +172,21 @@ class SourceTruncationTest {
   private static SourceSettings createSettings(
       String name, String topic, SourceSettings.Start start) {
     return new SourceSettings(name, topic, "shipment", start, null);
+  }
+
+  private long readFingerprint(String topic) throws InterruptedException {
+    return KafkaSource.computeFingerprint(
+        KafkaRequests.describeTopic(fixture.admin, topic).topicId());
+  }
+
+  private int readFirstEpoch(String topic) {
+    try (var reader = fixture.createReader(topic, 1)) {
+      while (true) {
+        for (ConsumerRecord<byte[], byte[]> record : reader.poll(Duration.ofMillis(100))) {
+          return record.leaderEpoch().orElseThrow();
+        }
+      }
+    }
   }
 
   private void storePosition(String producerName, long position) {

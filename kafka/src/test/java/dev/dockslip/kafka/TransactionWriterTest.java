@@ -9,11 +9,13 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.examples.freight.FreightApplication;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +24,19 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.clients.admin.ForwardingAdmin;
 import org.apache.kafka.clients.admin.ListPartitionReassignmentsOptions;
 import org.apache.kafka.clients.admin.ListPartitionReassignmentsResult;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.PartitionReassignment;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,8 +46,10 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -77,7 +89,6 @@ class TransactionWriterTest {
 
   /** A restarting broker can complete a transaction without markers. A truncation imitates that. */
   @Test
-  @ExpectedFailure(bugs = "EDGE-F5", message = "committed values.*\\[\"one\", \"one\", \"two\"\\]")
   void doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker() throws Exception {
     String transactionalId = "dockslip/" + clusterId + "/output/name";
     Path segment = fixture.directory.resolve("broker/logs/%s-0/%020d.log".formatted(topic, 0));
@@ -105,6 +116,11 @@ class TransactionWriterTest {
     fixture.broker.restart();
 
     try (TransactionWriter writer = createWriter(topic + "-cursors")) {
+      assertThatThrownBy(writer::claimSink)
+          .hasMessageContainingAll("without its markers", topic + "-0=0");
+    }
+    abortOpenTransaction();
+    try (TransactionWriter writer = createWriter(topic + "-cursors")) {
       writer.claimSink();
       writer.writeBatches(List.of(createBatch(1, "one"), createBatch(2, "two")));
     }
@@ -112,6 +128,165 @@ class TransactionWriterTest {
     assertThat(fixture.readValuesUntil(topic, "two"))
         .as("committed values")
         .containsExactly("one", "two");
+  }
+
+  /** Does what the error's {@code kafka-transactions.sh abort} does. */
+  private void abortOpenTransaction() throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    ProducerState state =
+        fixture
+            .admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()
+            .getFirst();
+    fixture
+        .admin
+        .abortTransaction(
+            new AbortTransactionSpec(
+                partition,
+                state.producerId(),
+                (short) state.producerEpoch(),
+                state.coordinatorEpoch().orElse(0)))
+        .all()
+        .get();
+  }
+
+  @Test
+  void doesNotReportACommitWhoseMarkersAreMissing() throws InterruptedException {
+    var skipsCommit = new AtomicBoolean();
+    var clients =
+        new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+          @Override
+          public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+            if (transactionalId == null) {
+              return super.createProducer(null);
+            }
+            return new KafkaProducer<>(
+                Map.of(
+                    "bootstrap.servers",
+                    fixture.broker.getAddress(),
+                    "transactional.id",
+                    transactionalId),
+                new ByteArraySerializer(),
+                new ByteArraySerializer()) {
+              // The partitions get no marker, and the next initialization aborts the records.
+              @Override
+              public void commitTransaction() {
+                if (skipsCommit.getAndSet(false)) {
+                  flush();
+                } else {
+                  super.commitTransaction();
+                }
+              }
+            };
+          }
+        };
+    try (TransactionWriter writer = createWriter(topic + "-cursors", clients)) {
+      writer.claimSink();
+      skipsCommit.set(true);
+      writer.writeBatches(List.of(createBatch(1, "one")));
+    }
+
+    try (TransactionWriter successor = createWriter(topic + "-cursors")) {
+      assertThat(successor.claimSink())
+          .containsEntry(0, new SinkCheckpoint.Position(1, HISTORY_ID));
+    }
+    assertThat(fixture.readValuesUntil(topic, "one")).containsExactly("one");
+  }
+
+  @Test
+  void keysStayInTheirPartitionsUntilTheCountIsSet() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1, "one")));
+      fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(8))).all().get();
+      KafkaFixture.waitUntil(() -> countPartitions() == 8);
+      writer.writeBatches(List.of(createBatch(2, "two")));
+    }
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(3, "three")));
+    }
+    try (TransactionWriter writer = createWriter(cursorTopic, 9)) {
+      assertThatThrownBy(writer::claimSink).hasMessageContaining("over 9 partitions");
+    }
+    try (TransactionWriter writer = createWriter(cursorTopic, 8)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(4, "four")));
+    }
+
+    List<String> locations = new ArrayList<>();
+    try (var producer = fixture.broker.getClients().createProducer(null);
+        var reader = fixture.createReader(topic, 8)) {
+      while (locations.size() < 4) {
+        reader
+            .poll(Duration.ofMillis(100))
+            .forEach(
+                record -> locations.add(new String(record.value(), UTF_8) + record.partition()));
+      }
+      int defaultPartition =
+          producer
+              .send(new ProducerRecord<>(topic, "key".getBytes(UTF_8), new byte[0]))
+              .get()
+              .partition();
+      assertThat(defaultPartition).isPositive();
+      assertThat(locations)
+          .containsExactlyInAnyOrder("one0", "two0", "three0", "four" + defaultPartition);
+    }
+  }
+
+  private int countPartitions() {
+    try (var consumer = fixture.broker.getClients().createConsumer()) {
+      return consumer.partitionsFor(topic).size();
+    }
+  }
+
+  @Test
+  void resumesFromACheckpointOfVersion1() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    fixture.broker.createTopic(cursorTopic, 1);
+    fixture.configureTopic(cursorTopic, Map.of("cleanup.policy", "compact"));
+    try (var producer = fixture.broker.getClients().createProducer(null);
+        TransactionWriter writer = createWriter(cursorTopic)) {
+      String checkpoint =
+          "{\"version\":1,\"epoch\":3,\"positions\":{\"0\":{\"sequence\":5,\"historyId\":7}}}";
+      byte[] key = ("dockslip/" + clusterId + "/output/name").getBytes(UTF_8);
+      producer.send(new ProducerRecord<>(cursorTopic, key, checkpoint.getBytes(UTF_8))).get();
+
+      assertThat(writer.claimSink()).isEqualTo(Map.of(0, new SinkCheckpoint.Position(5, 7)));
+    }
+  }
+
+  @Test
+  void createsCursorTopicOnABrokerThatLacksTheDurabilitySettings() throws Exception {
+    var constructor = DescribeConfigsResult.class.getDeclaredConstructor(Map.class);
+    constructor.setAccessible(true);
+    var config =
+        KafkaFuture.completedFuture(
+            new Config(List.of(new ConfigEntry("cleanup.policy", "compact"))));
+    String cursorTopic = topic + "-cursors";
+    var result =
+        constructor.newInstance(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.TOPIC, topic), config,
+                new ConfigResource(ConfigResource.Type.TOPIC, cursorTopic), config));
+    try (var admin =
+        new ForwardingAdmin(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+          @Override
+          public DescribeConfigsResult describeConfigs(
+              Collection<ConfigResource> resources, DescribeConfigsOptions options) {
+            return result;
+          }
+        }) {
+      new CursorTopicSetup(cursorTopic, KafkaRequests.describeTopic(admin, topic), admin)
+          .prepareTopic();
+    }
+
+    assertThat(Long.parseLong(fixture.readTopicSettings(cursorTopic).get("segment.bytes")))
+        .isGreaterThanOrEqualTo(50 << 20);
   }
 
   @Test
@@ -352,6 +527,14 @@ class TransactionWriterTest {
 
   private TransactionWriter createWriter(String cursorTopic) {
     return createWriter(cursorTopic, fixture.broker.getClients());
+  }
+
+  private TransactionWriter createWriter(String cursorTopic, int partitionCount) {
+    return new TransactionWriter(
+        new SinkSettings("name", "output", topic, cursorTopic, partitionCount),
+        clusterId,
+        fixture.broker.getClients(),
+        new CompletableFuture<>());
   }
 
   private TransactionWriter createWriter(String cursorTopic, KafkaClients clients) {

@@ -58,6 +58,15 @@ public final class LocalBroker implements AutoCloseable {
     process = startBroker();
   }
 
+  /** Sends SIGSTOP. */
+  public void pause() {
+    process.pause();
+  }
+
+  public void resume() {
+    process.resume();
+  }
+
   public String getAddress() {
     return LoopbackPorts.HOST + ":" + port;
   }

@@ -1,0 +1,62 @@
+# Verifying Kafka's offsets and transactions
+
+## The source's state is one token per topic partition
+
+A source had three producers without inputs, whose positions held the topic's id, the leader epoch and the start
+offset, and a fourth that counted openings to detect a rollback of the connector. Positions only grow, so none could hold
+a checksum. All of it is now the token of the topic partition's own producer, and the producer of partition 0 is the claim.
+`Format3SourceState` reads the old producers until the tokens are stored. Format 4 has no rollback, so the counter is gone.
+
+The cost: a source that `57d229ee` ran, then `3f50a6f`, and then this release can have a stale leader epoch. It stops
+with a false truncation, and `--skip-truncation-check` continues.
+
+## EDGE-F4: a restored broker repeats offsets and epochs
+
+| option | verdict |
+| --- | --- |
+| Compare the last record at each start only | Misses a source that runs through the restore |
+| Fetch from the last record in every poll | No fetch could wait for new records, and the consumer's prefetch would be discarded each time |
+| Compare it again whenever the consumer has opened a connection | Chosen. A restore closes every connection. The consumer hides that, but counts it in `connection-creation-total` |
+
+The token is up to a second behind the position. The source therefore submits the records after the token's again, and the
+cluster [compares them](position-content.md). Its position updates form a chain, because a flush reports a conflict
+only once, and a later update would have stored a token that hides it.
+
+If Kafka has deleted the last record, nothing is left to compare. Stopping would stop every idle source after the retention, so it warns.
+
+## N9: compaction
+
+Compaction leaves gaps that look like aborted records, so a loss cannot be detected. A compacted topic is refused unless
+`allow-compaction` says that this is intended.
+
+## EDGE-F5: a transaction without markers
+
+The damage comes from the producer's *next* marker, which decides the open records in each partition separately. So no
+transaction begins, and no emit is acknowledged, until `describeProducers` shows the previous transaction closed in each
+partition. That replaces the pause of 4 ms after each commit, which waited for the same markers.
+
+Reading the emits back with `read_committed` would show the same, but it doubles the traffic, and waits for every other
+producer's open transaction. The sink does not abort the open records itself: that needs a cluster-wide permission, and is wrong if
+the other partitions have committed.
+
+## S2: transaction protocol 1
+
+Below `transaction.version=2`, a delayed `EndTxn` can end a later transaction of the same epoch.
+
+| option | verdict |
+| --- | --- |
+| Refuse such brokers | Excludes every Kafka 3 cluster |
+| A new epoch for each transaction | One more round trip to the coordinator, and a new producer, per commit |
+| A new epoch after a connection has closed during `EndTxn` | Chosen. The client repeats an unanswered request only after closing its connection, so otherwise no request is outstanding |
+
+`DelayedRequestTest` delivers such a request to a broker at version 1.
+
+## N10: added partitions
+
+Stopping the sink when the count changes leaves a window until it notices. The sink instead computes each record's partition
+from the count in its checkpoint, so no key moves until `partition-count` is set.
+
+## Hosted brokers
+
+The cursor topic's segments are 64 MiB, above the reported minimum of 50 MiB. Settings that a broker does not report are
+skipped, and defaults are not repeated at creation. This was tested with a stubbed `describeConfigs`, not with those services.

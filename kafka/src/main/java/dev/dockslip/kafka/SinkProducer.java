@@ -1,0 +1,91 @@
+package dev.dockslip.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NetworkException;
+
+/**
+ * A transactional producer whose transactions cannot decide one another's records. After any
+ * exception it must be replaced, which raises its epoch.
+ *
+ * <p>Below {@code transaction.version=2}, all transactions of a producer share one epoch, so a
+ * delayed request to end one would end the next. Only a request of a closed connection can be
+ * outstanding once its repeat is answered. A transaction during whose end a connection has closed
+ * is therefore this producer's last. See also {@link TransactionMarkers}.
+ */
+final class SinkProducer implements AutoCloseable {
+  private final KafkaProducer<byte[], byte[]> producer;
+  private final TransactionMarkers markers;
+  private final ConnectionCounter closedConnections;
+
+  SinkProducer(KafkaProducer<byte[], byte[]> producer, TransactionMarkers markers) {
+    this.producer = producer;
+    this.markers = markers;
+    closedConnections = ConnectionCounter.ofClosedConnections(producer.metrics());
+  }
+
+  /** Fences the earlier producers, and checks that none has left {@code partitions} undecided. */
+  void initialize(Collection<TopicPartition> partitions) throws InterruptedException {
+    producer.initTransactions();
+    markers.checkNoOpenTransaction(partitions);
+  }
+
+  /** Returns once {@code records} are committed in each of their partitions. */
+  void commitRecords(List<ProducerRecord<byte[], byte[]>> records) throws InterruptedException {
+    endTransaction(sendRecords(records), producer::commitTransaction);
+  }
+
+  /** Writes and aborts {@code record}, and returns its offset. */
+  long abortRecord(ProducerRecord<byte[], byte[]> record) throws InterruptedException {
+    List<Future<RecordMetadata>> results = sendRecords(List.of(record));
+    long offset = KafkaRequests.awaitResult(results.getFirst()).offset();
+    endTransaction(results, producer::abortTransaction);
+    return offset;
+  }
+
+  private List<Future<RecordMetadata>> sendRecords(List<ProducerRecord<byte[], byte[]>> records)
+      throws InterruptedException {
+    producer.beginTransaction();
+    List<Future<RecordMetadata>> results = new ArrayList<>(records.size());
+    for (ProducerRecord<byte[], byte[]> record : records) {
+      Future<RecordMetadata> result = producer.send(record);
+      // A send that fails later also fails the commit. One that fails at once may have blocked
+      // long.
+      if (result.isDone()) {
+        KafkaRequests.awaitResult(result);
+      }
+      results.add(result);
+    }
+    return results;
+  }
+
+  private void endTransaction(List<Future<RecordMetadata>> results, Runnable request)
+      throws InterruptedException {
+    closedConnections.pollChange();
+    request.run();
+    if (closedConnections.pollChange()) {
+      throw new NetworkException("a connection has closed during the end of a transaction");
+    }
+    Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+    for (Future<RecordMetadata> result : results) {
+      RecordMetadata metadata = KafkaRequests.awaitResult(result);
+      firstOffsets.putIfAbsent(
+          new TopicPartition(metadata.topic(), metadata.partition()), metadata.offset());
+    }
+    markers.awaitTransactionEnd(firstOffsets);
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}
