@@ -36,6 +36,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final RecoveryPointGuard recoveryPointGuard;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
+  private final ReplicaArchiver archiver;
   private final LeaderChoice leaderChoice;
   private final CatchUpMonitor catchUp = new CatchUpMonitor();
   private final ReplicaListener listener;
@@ -99,6 +100,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
             host.environment.memoryBudgets().openAccount(MemoryUse.UNAPPLIED_ENTRIES),
             this::scheduleFlush);
     this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
+    this.archiver =
+        new ReplicaArchiver(host, partition.id(), raft, journal, this, checkpoint.index());
     this.listener = listenerFactory.apply(this);
   }
 
@@ -139,6 +142,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     }
     leaderChoice.tick(listener);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
+    archiver.tick(listener);
     releaseLog();
     isClockUpdateDue = true;
     isDeliveryDue = true;
@@ -159,12 +163,17 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     isClosed = true;
     raft.startRecovery();
     snapshots.close();
+    archiver.close();
     commitQueue.close();
     listener.onRemoved();
   }
 
   boolean isHandoverComplete() {
-    return leaderChoice.isHandoverComplete();
+    return leaderChoice.isHandoverComplete() && archiver.isDrained();
+  }
+
+  ReplicaArchiver getArchiver() {
+    return archiver;
   }
 
   /**
@@ -524,7 +533,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     long index =
         Math.min(
             Math.min(checkpointIndex, commitQueue.getDeliveredIndex()),
-            snapshots.getRetainedIndex());
+            Math.min(snapshots.getRetainedIndex(), archiver.getRetainedIndex()));
     if (index != releasedIndex) {
       releasedIndex = index;
       log.release(index);

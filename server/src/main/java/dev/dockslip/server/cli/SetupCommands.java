@@ -2,6 +2,7 @@ package dev.dockslip.server.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.security.TokenTable;
 import dev.dockslip.server.setup.SetupDirectory;
@@ -97,6 +98,13 @@ final class SetupCommands {
     Path dataDirectory = Path.of("/var/lib/dockslip");
 
     @Option(
+        names = "--archive",
+        paramLabel = "URI",
+        description =
+            "Where the nodes upload the backup: s3://BUCKET/PREFIX, or a directory that all of them share.")
+    @Nullable String archive;
+
+    @Option(
         names = "--setting",
         paramLabel = "NAME=VALUE",
         description = "A further setting of every node. Repeatable.")
@@ -106,6 +114,9 @@ final class SetupCommands {
     void run(SetupDirectory setup, PrintWriter output) throws IOException {
       if (jar != null) {
         settings.put("application.jar", jar.toAbsolutePath().toString());
+      }
+      if (archive != null) {
+        settings.put("archive.uri", ArchiveSettings.parseLocation(archive, Path.of("")));
       }
       setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
       output.printf(
@@ -118,6 +129,10 @@ final class SetupCommands {
             dockslip status --client-config %s
           """,
           hosts.size(), directory, setup.getClientFile("admin"));
+      if (!settings.containsKey("archive.uri")) {
+        output.println(
+            "NO BACKUP: the nodes have no archive.uri, which --archive sets. See docs/backup.md.");
+      }
     }
   }
 

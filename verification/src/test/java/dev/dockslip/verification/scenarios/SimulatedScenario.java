@@ -24,6 +24,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production nodes and a production client in virtual time. A test sets the fields that it needs,
@@ -70,6 +72,7 @@ abstract class SimulatedScenario {
   ServicePolicy paymentPolicy = ServicePolicy.DEFAULT;
   ServicePolicy textPolicy = ServicePolicy.DEFAULT;
   boolean startsConsumer = true;
+  @Nullable SimulatedArchive archive;
 
   /** The handler's code. Replacing it while the cluster runs models a deployment. */
   BiConsumer<Context, String> eventHandler = SimulatedScenario::countAndEmit;
@@ -128,7 +131,8 @@ abstract class SimulatedScenario {
             simulator,
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
             application.build(),
-            services);
+            services,
+            archive);
     nodeConfigurer.run();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
