@@ -191,7 +191,7 @@ final class DataDirectory {
   }
 
   private RocksDbStateStore openRocksDb() throws IOException {
-    StoreRepair.repairManifest(path.resolve("state"));
+    StoreRepair.repairManifest(path.resolve("state"), configuration.stateSettings(), getHashSeed());
     return RocksDbStateStore.open(
         path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }

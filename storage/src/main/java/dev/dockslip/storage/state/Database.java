@@ -138,7 +138,7 @@ final class Database implements AutoCloseable {
    * uses a fixed name instead of a new temporary file, which every killed process would leave
    * behind.
    */
-  private static void loadNativeLibrary(StoreDirectory directory) throws IOException {
+  static void loadNativeLibrary(StoreDirectory directory) throws IOException {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(directory.scratch.toString());
     } catch (UnsatisfiedLinkError e) {

@@ -52,30 +52,31 @@ final class ManifestMirror {
     this.directory = directory;
   }
 
-  /** Restores the manifest of a closed store, or the CURRENT file that names it, if it differs. */
-  static void repairManifest(StoreDirectory directory) throws IOException {
-    if (Files.isRegularFile(directory.manifestMirror) && Files.isDirectory(directory.database)) {
-      try (InputStream input =
-          new BufferedInputStream(Files.newInputStream(directory.manifestMirror))) {
-        new ManifestMirror(directory).restoreFiles(input);
+  /**
+   * Returns the manifest of a closed store, if the mirror can repair or extend it. Restores the
+   * CURRENT file that names it.
+   */
+  static @Nullable Path findDamagedManifest(StoreDirectory directory) throws IOException {
+    if (!Files.isRegularFile(directory.manifestMirror) || !Files.isDirectory(directory.database)) {
+      return null;
+    }
+    ManifestMirror mirror = new ManifestMirror(directory);
+    try (InputStream input = mirror.openMirror()) {
+      return mirror.restoreCurrentFile() ? mirror.compareManifest(input) : null;
+    }
+  }
+
+  /** Overwrites {@code manifestCopy} with the mirror's bytes, and keeps any that follow them. */
+  static void restoreManifest(StoreDirectory directory, Path manifestCopy) throws IOException {
+    ManifestMirror mirror = new ManifestMirror(directory);
+    try (InputStream input = mirror.openMirror();
+        RandomAccessFile manifest = new RandomAccessFile(manifestCopy.toFile(), "rw")) {
+      for (byte[] bytes;
+          (bytes = mirror.readChunk(input)) != null;
+          mirror.manifestOffset += bytes.length) {
+        manifest.write(bytes);
       }
     }
-  }
-
-  /**
-   * Recreates the mirror of a copied store if its manifest is intact. A copy of a running store can
-   * have a mirror that is newer than the other files.
-   */
-  static void recreateIfManifestIsIntact(StoreDirectory directory) throws IOException {
-    ManifestMirror mirror = new ManifestMirror(directory);
-    if (Files.exists(directory.manifestMirror) && mirror.isManifestIntact()) {
-      StoreDirectory.deleteManifestMirror(directory.root);
-      mirror.copyNewBytes();
-    }
-  }
-
-  private boolean isManifestIntact() throws IOException {
-    return ManifestRecords.areIntact(directory.database.resolve(readCurrentName()));
   }
 
   /** Starts a thread that ends with {@code database}. Compactions also change the manifest. */
@@ -130,38 +131,52 @@ final class ManifestMirror {
     }
   }
 
-  private void restoreFiles(InputStream mirror) throws IOException {
-    byte[] name = readChunk(mirror);
-    if (name == null) {
-      return;
+  /** Opens the mirror, and reads the manifest's name. That stays empty if it is damaged. */
+  private InputStream openMirror() throws IOException {
+    InputStream mirror = new BufferedInputStream(Files.newInputStream(directory.manifestMirror));
+    try {
+      byte[] name = readChunk(mirror);
+      manifestName = name == null ? "" : new String(name, ISO_8859_1);
+      return mirror;
+    } catch (IOException exception) {
+      mirror.close();
+      throw exception;
     }
-    manifestName = new String(name, ISO_8859_1);
-    boolean isDamaged = !readCurrentName().equals(manifestName);
-    if (isDamaged) {
+  }
+
+  /** Returns whether the CURRENT file now names the mirrored manifest. */
+  private boolean restoreCurrentFile() throws IOException {
+    if (manifestName.isEmpty()) {
+      return false;
+    }
+    if (!readCurrentName().equals(manifestName)) {
       if (!listManifestNames().equals(List.of(manifestName))) {
-        return; // The mirror may be outdated, as after a crash or a run of an earlier release.
+        return false; // The mirror may be outdated, as after a crash or a run of an earlier
+        // release.
       }
       Files.writeString(
           directory.currentFile, manifestName + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
+      DurableFiles.syncPath(directory.database);
+      LOGGER.warn("{} was repaired from {}", directory.currentFile, directory.manifestMirror);
     }
+    return true;
+  }
+
+  private @Nullable Path compareManifest(InputStream mirror) throws IOException {
     Path manifestFile = directory.database.resolve(manifestName);
     try (RandomAccessFile manifest = new RandomAccessFile(manifestFile.toFile(), "rw")) {
       for (byte[] bytes; (bytes = readChunk(mirror)) != null; manifestOffset += bytes.length) {
-        if (!Arrays.equals(readManifest(manifest, bytes.length), bytes)) {
-          isDamaged = true;
-          manifest.seek(manifestOffset);
-          manifest.write(bytes);
+        byte[] storedBytes = readManifest(manifest, bytes.length);
+        int index = Arrays.mismatch(storedBytes, bytes);
+        if (index >= 0) {
+          // An intact manifest with other records belongs to another history than the mirror.
+          return index < storedBytes.length && ManifestRecords.areIntact(manifestFile)
+              ? null
+              : manifestFile;
         }
       }
     }
-    if (isDamaged) {
-      DurableFiles.syncPath(manifestFile);
-      DurableFiles.syncPath(directory.database);
-      LOGGER.warn(
-          "{} or the CURRENT file was damaged or incomplete, and was repaired from {}",
-          manifestFile,
-          directory.manifestMirror);
-    }
+    return null;
   }
 
   /** Returns the name in the CURRENT file, or an empty one if that is missing or damaged. */

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -34,7 +36,16 @@ final class ManifestRecords {
     if (!Files.isRegularFile(file)) {
       return false;
     }
-    int type = 0;
+    List<Long> ends = listRecordEnds(file);
+    long paddingBytes = ends.isEmpty() ? Long.MAX_VALUE : Files.size(file) - ends.getLast();
+    return paddingBytes == 0
+        || (paddingBytes < HEADER_BYTES && Files.size(file) % BLOCK_BYTES == 0);
+  }
+
+  /** Returns the offset after each record of {@code file}, up to the first damaged one. */
+  static List<Long> listRecordEnds(Path file) throws IOException {
+    List<Long> ends = new ArrayList<>();
+    long blockOffset = 0;
     try (InputStream input = Files.newInputStream(file)) {
       for (byte[] bytes = input.readNBytes(BLOCK_BYTES);
           bytes.length > 0;
@@ -43,19 +54,20 @@ final class ManifestRecords {
         while (block.remaining() >= HEADER_BYTES) {
           int checksum = block.getInt();
           int length = Short.toUnsignedInt(block.getShort());
-          type = block.get();
+          int type = block.get();
           if (length > block.remaining()
               || checksum != computeChecksum(bytes, block.position() - 1, length + 1)) {
-            return false;
+            return ends;
           }
           block.position(block.position() + length);
+          if (type == FULL_TYPE || type == LAST_TYPE) {
+            ends.add(blockOffset + block.position());
+          }
         }
-        if (block.hasRemaining() && bytes.length < BLOCK_BYTES) {
-          return false;
-        }
+        blockOffset += bytes.length;
       }
     }
-    return type == FULL_TYPE || type == LAST_TYPE;
+    return ends;
   }
 
   private static int computeChecksum(byte[] bytes, int offset, int length) {

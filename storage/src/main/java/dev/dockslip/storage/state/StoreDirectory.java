@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * MIRROR    a copy of the database's manifest; see {@link ManifestMirror}
  * rocksdb/  the database
  * segments/ the point rows
+ * view/     present during a repair of the manifest; see {@link StoreView}
  * scratch/  table files being written and the extracted native library; emptied on opening.
  *           INGESTION_FAILED there means that the manifest may name files that were never added
  * </pre>
@@ -101,13 +104,10 @@ public final class StoreDirectory {
 
   /**
    * Deletes the corruption marker of the closed store in {@code root}, whose files were replaced.
-   * If they are corrupt too, the read that finds it writes the marker again. The {@link
-   * ManifestMirror} may be from another time than the other files, so it is kept only if the
-   * manifest needs a repair.
+   * If they are corrupt too, the read that finds it writes the marker again.
    */
   public static void deleteCorruptionMarker(Path root) throws IOException {
     StoreDirectory directory = new StoreDirectory(root);
-    ManifestMirror.recreateIfManifestIsIntact(directory);
     if (Files.deleteIfExists(directory.corruptionFile)) {
       DurableFiles.syncPath(root);
     }
@@ -117,6 +117,17 @@ public final class StoreDirectory {
   public static void deleteManifestMirror(Path root) throws IOException {
     if (Files.deleteIfExists(new StoreDirectory(root).manifestMirror)) {
       DurableFiles.syncPath(root);
+    }
+  }
+
+  /** Deletes {@code root} with its contents, if it exists, without following links. */
+  static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
     }
   }
 

@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +25,12 @@ public final class StoreRepair {
   private final StateStoreSettings settings;
   private final long hashSeed;
 
-  private StoreRepair(Path directory, StateStoreSettings settings, long hashSeed) {
-    this.directory = directory.toAbsolutePath();
+  private StoreRepair(Path directory, StateStoreSettings settings, long hashSeed)
+      throws IOException {
+    this.directory = resolveLink(directory.toAbsolutePath());
     this.settings = settings;
     this.hashSeed = hashSeed;
-    replacementDirectory = this.directory.resolveSibling(directory.getFileName() + ".new");
+    replacementDirectory = this.directory.resolveSibling(this.directory.getFileName() + ".new");
   }
 
   /**
@@ -42,27 +43,96 @@ public final class StoreRepair {
     if (Files.notExists(directory) && Files.exists(repair.replacementDirectory)) {
       repair.installReplacement();
     }
-    repairManifest(directory);
+    repair.repairManifest();
     try {
       return RocksDbStateStore.open(directory, settings, hashSeed);
     } catch (CorruptStateStoreException exception) {
       LOGGER.warn("The state store is corrupt; copying its intact partitions", exception);
+      try (RocksDbStateStore target = repair.createReplacement()) {
+        repair.copyIntactPartitions(new StoreDirectory(directory), target, new HashSet<>());
+      }
       repair.replaceStore();
       return RocksDbStateStore.open(directory, settings, hashSeed);
     }
   }
 
-  /** Restores RocksDB's manifest in the closed store from its mirror, if it is damaged. */
-  public static void repairManifest(Path directory) throws IOException {
-    ManifestMirror.repairManifest(new StoreDirectory(directory));
+  /**
+   * Repairs the closed store in {@code directory} if RocksDB's manifest differs from its mirror.
+   */
+  public static void repairManifest(Path directory, StateStoreSettings settings, long hashSeed)
+      throws IOException {
+    new StoreRepair(directory, settings, hashSeed).repairManifest();
+  }
+
+  /** Returns the target of a linked store, if a replacement beside it is on the same volume. */
+  private static Path resolveLink(Path directory) throws IOException {
+    if (!Files.isSymbolicLink(directory)) {
+      return directory;
+    }
+    Path target = directory.resolveSibling(Files.readSymbolicLink(directory));
+    Path parent = target.getParent();
+    boolean canRename =
+        parent != null
+            && Files.isWritable(parent)
+            && (Files.notExists(target)
+                || Files.getFileStore(target).equals(Files.getFileStore(parent)));
+    return canRename ? target : directory;
+  }
+
+  /**
+   * A mirror that is longer than the manifest shows either a truncated manifest, or a copy of a
+   * running store that lacks the newest files. Only the files tell which, so they are read first.
+   */
+  private void repairManifest() throws IOException {
+    StoreDirectory store = new StoreDirectory(directory);
+    Path manifest = ManifestMirror.findDamagedManifest(store);
+    if (manifest == null) {
+      return;
+    }
+    LOGGER.warn(
+        "{} is damaged or incomplete; repairing it from {}", manifest, store.manifestMirror);
+    prepareReading(store);
+    try (StoreView view = new StoreView(store, manifest)) {
+      List<Long> lengths = view.listManifestLengths();
+      if (lengths.size() <= 1 || isReadable(view.directory)) {
+        view.installManifest();
+        return;
+      }
+      LOGGER.warn(
+          "The mirror names files that are missing; copying each partition's latest intact checkpoint");
+      Set<Integer> copiedPartitions = new HashSet<>();
+      try (RocksDbStateStore target = createReplacement()) {
+        for (long length : lengths) {
+          view.truncateManifest(length);
+          copyIntactPartitions(view.directory, target, copiedPartitions);
+        }
+      }
+    }
+    replaceStore();
+  }
+
+  /** Refuses a store of a later format, which must not be taken for a damaged one. */
+  private static void prepareReading(StoreDirectory store) throws IOException {
+    try {
+      store.prepare();
+    } catch (CorruptStateStoreException _) {
+      // Opening the store reports it again.
+    }
+    Database.loadNativeLibrary(store);
+  }
+
+  private boolean isReadable(StoreDirectory source) {
+    List<String> names = listGenerationsNewestFirst(source);
+    return !names.isEmpty()
+        && names.stream().allMatch(name -> verifyGeneration(source, name).isPresent());
+  }
+
+  private RocksDbStateStore createReplacement() throws IOException {
+    StoreDirectory.deleteTree(replacementDirectory);
+    return RocksDbStateStore.open(replacementDirectory, settings, hashSeed);
   }
 
   private void replaceStore() throws IOException {
-    deleteReplacement();
-    try (RocksDbStateStore target =
-        RocksDbStateStore.open(replacementDirectory, settings, hashSeed)) {
-      copyIntactPartitions(target);
-    }
     Path corruptDirectory =
         directory.resolveSibling(
             directory.getFileName() + ".corrupt-" + System.currentTimeMillis());
@@ -73,12 +143,13 @@ public final class StoreRepair {
         corruptDirectory);
   }
 
-  private void copyIntactPartitions(RocksDbStateStore target) {
-    StoreDirectory source = new StoreDirectory(directory);
-    Set<Integer> copiedPartitions = new HashSet<>();
+  /** Copies the partitions that are not among {@code copiedPartitions}, and adds them there. */
+  private void copyIntactPartitions(
+      StoreDirectory source, RocksDbStateStore target, Set<Integer> copiedPartitions) {
     for (String name : listGenerationsNewestFirst(source)) {
       // The first pass only reads, so that a failure of the target is not taken for damage.
-      if (!copiedPartitions.contains(Generation.parsePartition(name)) && isIntact(source, name)) {
+      if (!copiedPartitions.contains(Generation.parsePartition(name))
+          && verifyGeneration(source, name).orElse(0) > 0) {
         try (Database database = Database.openReadOnly(source, settings, hashSeed, name)) {
           Generation generation = loadGeneration(database);
           target.copyGeneration(generation);
@@ -99,8 +170,8 @@ public final class StoreRepair {
     }
   }
 
-  /** Returns whether generation {@code name} has a checkpoint, and every row can be read. */
-  private boolean isIntact(StoreDirectory source, String name) {
+  /** Returns the checkpoint's index of generation {@code name}, if every row can be read. */
+  private OptionalLong verifyGeneration(StoreDirectory source, String name) {
     try (Database database = Database.openReadOnly(source, settings, hashSeed, name)) {
       Generation generation = loadGeneration(database);
       try (SnapshotReader reader = generation.openSnapshot()) {
@@ -108,13 +179,13 @@ public final class StoreRepair {
           // Reading verifies the checksums.
         }
       }
-      return generation.getCheckpoint().index() > 0;
+      return OptionalLong.of(generation.getCheckpoint().index());
     } catch (StateStoreException exception) {
       LOGGER.warn(
           "The rows of partition {} are damaged, and are not copied: {}",
           Generation.parsePartition(name),
           exception.getMessage());
-      return false;
+      return OptionalLong.empty();
     }
   }
 
@@ -130,15 +201,5 @@ public final class StoreRepair {
   private void installReplacement() throws IOException {
     Files.move(replacementDirectory, directory);
     DurableFiles.syncPath(directory.resolve(".."));
-  }
-
-  private void deleteReplacement() throws IOException {
-    if (Files.exists(replacementDirectory)) {
-      try (Stream<Path> paths = Files.walk(replacementDirectory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

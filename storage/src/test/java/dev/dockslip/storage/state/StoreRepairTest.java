@@ -4,18 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreRepairTest {
   private static final StateStoreSettings SETTINGS = new StateStoreSettings(1 << 20);
@@ -130,23 +133,57 @@ final class StoreRepairTest {
   }
 
   @Test
-  void intactManifestOfACopyIsNotExtendedFromANewerMirror() throws IOException {
+  void intactManifestIsNotOverwrittenFromTheMirrorOfAnotherHistory() throws IOException {
+    Path other = parent.resolve("other");
+    try (RocksDbStateStore store = StoreRepair.openOrRepair(other, SETTINGS, /* hashSeed= */ 0)) {
+      for (int partition = 2; partition < 6; partition++) {
+        writeRows(store.openPartition(partition));
+      }
+    }
+    assertThat(other.resolve("rocksdb").resolve(findManifest().getFileName())).exists();
+    Files.write(directory.resolve("MIRROR"), Files.readAllBytes(other.resolve("MIRROR")));
+
+    assertRestoredPartitionHasRows(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".rows"})
+  void copyWithANewerMirrorKeepsTheLatestCompleteCheckpointOfEachPartition(String missingSuffix)
+      throws IOException {
     byte[] copiedManifest;
+    List<Path> missingFiles;
     try (RocksDbStateStore store = openStore()) {
       copiedManifest = Files.readAllBytes(findManifest());
-      writeRows(store.openPartition(2));
+      List<Path> earlierFiles = listFiles(missingSuffix);
+      PartitionStore partition = store.openPartition(2);
+      writeRows(partition);
+      missingFiles = new ArrayList<>(listFiles(missingSuffix));
+      missingFiles.removeAll(earlierFiles);
+      writeRows(store.openPartition(3));
     }
     Files.write(findManifest(), copiedManifest);
+    assertThat(missingFiles).isNotEmpty();
+    for (Path file : missingFiles) {
+      Files.delete(file);
+    }
+    List<Path> tableFiles = listTableFiles();
 
-    StoreDirectory.deleteCorruptionMarker(directory);
-    Files.writeString(findManifest(), "damaged after the restore");
-    StoreRepair.repairManifest(directory);
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(0));
+      assertRows(store.openPartition(1));
+      assertThat(store.openPartition(2).getCheckpoint()).isEqualTo(Checkpoint.EMPTY);
+      assertRows(store.openPartition(3));
+    }
 
-    assertThat(findManifest()).hasBinaryContent(copiedManifest);
+    try (Stream<Path> files = Files.walk(parent)) {
+      assertThat(
+              files.filter(file -> file.toString().matches(".*state.corrupt-\\d+/rocksdb/.*sst")))
+          .as("table files that were set aside")
+          .hasSameSizeAs(tableFiles);
+    }
   }
 
   @Test
-  @ExpectedFailure(bugs = "DELTA-F1", message = "checkpoint of the restored partition")
   void restoredCopyWhoseManifestIsTruncatedAfterARecordKeepsItsRows() throws IOException {
     byte[] earlierManifest;
     try (RocksDbStateStore store = openStore()) {
@@ -159,14 +196,21 @@ final class StoreRepairTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REDRIVE-F3", message = "checkpoint of the restored partition")
   void copyWithAPartialRecordAndANewerMirrorKeepsItsRows() throws IOException {
     int copiedByteCount;
     List<Path> copiedFiles;
+    Map<Path, byte[]> copiedSegments = new HashMap<>();
     try (RocksDbStateStore store = openStore()) {
       copiedByteCount = Files.readAllBytes(findManifest()).length + 12;
       copiedFiles = listTableFiles();
+      for (Path file : listFiles(".rows")) {
+        copiedSegments.put(file, Files.readAllBytes(file));
+      }
       writeRows(store.openPartition(0));
+    }
+    // The later checkpoint has deleted a segment that the copy holds.
+    for (Map.Entry<Path, byte[]> segment : copiedSegments.entrySet()) {
+      Files.write(segment.getKey(), segment.getValue());
     }
     Files.write(findManifest(), Arrays.copyOf(Files.readAllBytes(findManifest()), copiedByteCount));
     for (Path file : listTableFiles()) {
@@ -212,7 +256,6 @@ final class StoreRepairTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "DELTA-F5", message = "link to the store")
   void repairKeepsALinkedStoreOnItsVolume() throws IOException {
     Path link = Files.createSymbolicLink(directory.resolveSibling("link"), directory);
     Files.writeString(directory.resolve("CORRUPT"), "checksum mismatch");
@@ -235,7 +278,7 @@ final class StoreRepairTest {
       for (byte[] content : List.of(damagedBytes, Arrays.copyOf(bytes, index))) {
         Files.write(mirror, content);
 
-        StoreRepair.repairManifest(directory);
+        StoreRepair.repairManifest(directory, SETTINGS, /* hashSeed= */ 0);
 
         assertThat(findManifest()).hasBinaryContent(manifest);
       }
@@ -287,8 +330,12 @@ final class StoreRepairTest {
   }
 
   private List<Path> listTableFiles() throws IOException {
-    try (Stream<Path> files = Files.list(directory.resolve("rocksdb"))) {
-      return files.filter(file -> file.toString().endsWith(".sst")).toList();
+    return listFiles(".sst");
+  }
+
+  private List<Path> listFiles(String suffix) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).toList();
     }
   }
 
