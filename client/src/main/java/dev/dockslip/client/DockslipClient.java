@@ -161,7 +161,8 @@ public final class DockslipClient implements AutoCloseable {
 
   /**
    * Starts an instance of a durable subscription, with the cursor kept by the cluster only. No emit
-   * is lost, but after a crash or rebalance recent ones are delivered again.
+   * is lost, but after a crash or a session timeout recent ones are delivered again. Use it only
+   * for idempotent effects.
    */
   public <T> OutputConsumer subscribe(
       Output<T> output, ConsumerSettings settings, BatchHandler<T> handler) {

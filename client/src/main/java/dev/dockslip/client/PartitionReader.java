@@ -94,8 +94,8 @@ final class PartitionReader {
     acknowledgeTimeNanos = loop.getNanoTime();
   }
 
-  void start(long delayNanos) {
-    loop.schedule(delayNanos, this::claimPartition);
+  int getPartition() {
+    return partition;
   }
 
   /** Lets the running task finish, acknowledges what was handled, and reports to the owner. */
@@ -124,7 +124,8 @@ final class PartitionReader {
     }
   }
 
-  private void claimPartition() {
+  /** Claims the partition, unless this reader has started or stopped. */
+  void start() {
     if (state != State.WAITING) {
       return;
     }

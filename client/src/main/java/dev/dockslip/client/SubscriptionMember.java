@@ -19,15 +19,16 @@ import org.slf4j.LoggerFactory;
  * The loop's side of a consumer: it announces the instance, and runs a reader for each partition of
  * its share. The member list only guides the sharing; safety comes from the epochs of claims.
  *
+ * <p>Each heartbeat lists the partitions that have a reader. A new reader claims its partition only
+ * once a heartbeat that lists it has found no other instance that does. The previous owner lists it
+ * until its handler has returned and its cursor is acknowledged, so a handover repeats nothing.
+ *
  * <p>Readers start only in answer to a heartbeat. An instance that is cut off from the list keeps
  * its partitions until it is fenced, and does not take them back.
  */
 final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscriptionMember.class);
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  /** Time for a partition's previous owner to learn of the change, finish and acknowledge. */
-  private static final long HANDOVER_DELAY_NANOS = 2 * HEARTBEAT_INTERVAL_NANOS;
 
   /** How long a closing instance tries to acknowledge, and then to leave the member list. */
   static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
@@ -39,7 +40,6 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private final Map<Integer, PartitionReader> readers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private String memberName = "";
-  private List<String> members = List.of();
   private @Nullable PartitionCall<?> joinCall;
   private long heartbeatTimeNanos;
   private boolean closing;
@@ -92,6 +92,8 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     readers.remove(partition);
     if (closing && readers.isEmpty()) {
       leave();
+    } else {
+      heartbeatTimeNanos = loop.getNanoTime();
     }
   }
 
@@ -132,24 +134,24 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
 
   private void sendHeartbeat() {
     heartbeatTimeNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
+    List<PartitionReader> listedReaders = List.copyOf(readers.values());
     joinCall =
         new PartitionCall<>(
             router,
             createJoinRequest(delivery.settings().sessionTimeout()),
             Response.Members.class,
-            this::handleMembers,
+            response -> handleMembers(response, listedReaders),
             this::onFailure);
     joinCall.start(PartitionCall.NO_TIMEOUT);
   }
 
-  private void handleMembers(Response.Members response) {
+  private void handleMembers(Response.Members response, List<PartitionReader> listedReaders) {
     joinCall = null;
-    if (closing) {
+    if (closing || !response.complete()) {
       return;
     }
-    if (response.complete() || members.isEmpty()) {
-      members = response.members();
-    }
+    List<String> members = response.members();
+    boolean hasNewReader = false;
     int memberIndex = members.indexOf(memberName);
     int partitionIndex = 0;
     for (Route route : router.getRoutes()) {
@@ -158,10 +160,18 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
       if (assigned && reader == null) {
         reader = new PartitionReader(router, route.getPartition(), delivery, executor, this);
         readers.put(route.getPartition(), reader);
-        reader.start(members.size() > 1 ? HANDOVER_DELAY_NANOS : 0);
+        hasNewReader = true;
       } else if (!assigned && reader != null) {
         reader.stop();
       }
+    }
+    for (PartitionReader reader : listedReaders) {
+      if (!response.contendedPartitions().contains(reader.getPartition())) {
+        reader.start();
+      }
+    }
+    if (hasNewReader) {
+      sendHeartbeat();
     }
   }
 
@@ -200,7 +210,8 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
         delivery.getOutputName(),
         subscription,
         memberName,
-        timeout.toMillis());
+        timeout.toMillis(),
+        List.copyOf(readers.keySet()));
   }
 
   private static Executor createExecutor(String subscription, CompletableFuture<Void> termination) {

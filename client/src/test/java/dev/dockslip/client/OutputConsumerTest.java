@@ -178,7 +178,7 @@ class OutputConsumerTest {
     assertThat(cluster.takeRequests(Request.ConditionalClaim.class)).isEmpty();
 
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
-    cluster.advanceMillis(800);
+    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     assertThat(cluster.takeRequest(Request.ConditionalClaim.class).request().partition()).isZero();
   }
 
@@ -190,6 +190,7 @@ class OutputConsumerTest {
     cluster.advanceMillis(1000);
     assertThat(cluster.takeRequests(Request.ConditionalClaim.class)).isEmpty();
 
+    answerHeartbeat(/* complete= */ true);
     answerHeartbeat(/* complete= */ true);
     assertThat(cluster.takeRequest(Request.ConditionalClaim.class).request().partition())
         .isEqualTo(1);
@@ -221,7 +222,7 @@ class OutputConsumerTest {
     cluster.takeRequest(Request.Acknowledge.class).respond(new Response.Done());
     var leave = cluster.takeRequest(Request.JoinSubscription.class);
     assertThat(leave.request().timeoutMillis()).isZero();
-    leave.respond(new Response.Members(List.of(LATER_MEMBER), true));
+    leave.respond(new Response.Members(List.of(LATER_MEMBER), true, List.of()));
     cluster.getResult(closed);
   }
 
@@ -261,6 +262,7 @@ class OutputConsumerTest {
   /** Assigns partition 0 to the consumer, and answers its claim. */
   private void grantPartition(long acknowledgedSequence) {
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
+    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     cluster.advanceMillis(800);
     cluster
         .takeRequest(Request.ConditionalClaim.class)
@@ -276,7 +278,7 @@ class OutputConsumerTest {
     List<String> members = new ArrayList<>(List.of(otherMembers));
     members.add(join.request().member());
     Collections.sort(members);
-    join.respond(new Response.Members(members, complete));
+    join.respond(new Response.Members(members, complete, List.of()));
   }
 
   private Exchange<Request.Fetch> takeFetch(long expectedAfterSequence) {

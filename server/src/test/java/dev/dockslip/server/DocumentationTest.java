@@ -102,6 +102,7 @@ class DocumentationTest {
   void tutorialQuotesTheProjectTemplate() throws IOException {
     String sources =
         Resources.readText("template/ShipmentHandler.java.txt")
+            + Resources.readText("template/UpdateCounter.java.txt")
             + Resources.readText("template/ShipmentHandlerTest.java.txt");
 
     assertThat(readJavaBlocks("docs/tutorial.md"))

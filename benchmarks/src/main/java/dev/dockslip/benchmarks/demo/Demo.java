@@ -1,8 +1,11 @@
 package dev.dockslip.benchmarks.demo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Output;
 import dev.dockslip.benchmarks.RunDirectory;
 import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
@@ -22,6 +25,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -122,10 +126,18 @@ final class Demo {
   }
 
   private static <T> void collectEmits(DockslipClient client, Output<T> output, Queue<T> log) {
+    // The cursors are kept where the effects are. One thread runs both functions.
+    Map<Integer, Cursor> cursors = new HashMap<>();
     client.subscribe(
         output,
         ConsumerSettings.named("demo"),
-        batch -> batch.emits().forEach(emit -> log.add(emit.value())));
+        (partition, offered) ->
+            cursors.merge(partition, offered, (stored, _) -> stored.claim(offered.epoch())),
+        batch -> {
+          cursors.put(
+              batch.partition(), requireNonNull(cursors.get(batch.partition())).advance(batch));
+          batch.emits().forEach(emit -> log.add(emit.value()));
+        });
   }
 
   private void streamTrips(TripStream stream, DockslipClient client, LocalCluster cluster)

@@ -1,19 +1,24 @@
 package dev.dockslip.engine.output;
 
-import dev.dockslip.engine.processor.LeaderClock;
+import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The live consumer instances of the subscriptions that this partition coordinates. The lists only
- * guide load sharing, and epochs provide the fencing, so they are neither stored nor linearizable.
+ * The live consumer instances of the subscriptions that this partition coordinates, and the
+ * partitions that they hold. The lists only guide load sharing and handovers, and epochs provide
+ * the fencing, so they are neither stored nor linearizable.
  */
 public final class ConsumerGroups {
   private static final int MAX_MEMBER_COUNT = 16_384;
@@ -24,44 +29,72 @@ public final class ConsumerGroups {
 
   private record Member(String output, String subscription, String name) {}
 
-  private final LeaderClock clock;
-  private final long startNanos;
-  private final Map<Member, Long> expiryNanosByMember = new HashMap<>();
+  private record Heartbeat(long expiryNanos, BitSet heldPartitions) {}
 
-  public ConsumerGroups(LeaderClock clock) {
-    this.clock = clock;
-    startNanos = clock.getNanoTime();
+  private final LeaderContext context;
+  private final long startNanos;
+  private final Map<Member, Heartbeat> heartbeats = new HashMap<>();
+
+  public ConsumerGroups(LeaderContext context) {
+    this.context = context;
+    startNanos = context.clock().getNanoTime();
   }
 
-  public Response.Members joinSubscription(Request.JoinSubscription request) {
+  /**
+   * Records a heartbeat.
+   *
+   * @param wasClaimed if false, no instance can have been reading under an earlier leader's list
+   */
+  public Response.Members joinSubscription(Request.JoinSubscription request, boolean wasClaimed) {
     RequestException.validate(
         () ->
             List.of(request.output(), request.subscription(), request.member())
                 .forEach(name -> Limits.checkKey("an output, subscription or member name", name)));
-    long nowNanos = clock.getNanoTime();
+    long nowNanos = context.clock().getNanoTime();
     long timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.timeoutMillis(), 0, MAX_TIMEOUT_MILLIS));
     Member joining = new Member(request.output(), request.subscription(), request.member());
-    expiryNanosByMember.remove(joining);
-    expiryNanosByMember.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
-    if (expiryNanosByMember.size() >= MAX_MEMBER_COUNT) {
+    BitSet heldPartitions = collectPartitions(request.heldPartitions());
+    heartbeats.remove(joining);
+    heartbeats.values().removeIf(heartbeat -> nowNanos - heartbeat.expiryNanos() >= 0);
+    if (heartbeats.size() >= MAX_MEMBER_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "the partition has reached the limit of " + MAX_MEMBER_COUNT + " consumer instances");
     }
+    List<String> names = new ArrayList<>();
+    BitSet contendedPartitions = new BitSet();
+    heartbeats.forEach(
+        (member, heartbeat) -> {
+          if (member.output().equals(joining.output())
+              && member.subscription().equals(joining.subscription())) {
+            names.add(member.name());
+            contendedPartitions.or(heartbeat.heldPartitions());
+          }
+        });
+    contendedPartitions.and(heldPartitions);
     if (timeoutNanos > 0) {
-      expiryNanosByMember.put(joining, nowNanos + timeoutNanos);
+      heartbeats.put(joining, new Heartbeat(nowNanos + timeoutNanos, heldPartitions));
+      names.add(joining.name());
     }
-    List<String> names =
-        expiryNanosByMember.keySet().stream()
-            .filter(
-                member ->
-                    member.output().equals(joining.output())
-                        && member.subscription().equals(joining.subscription()))
-            .map(Member::name)
-            .sorted()
-            .toList();
+    Collections.sort(names);
     return new Response.Members(
-        names, nowNanos - startNanos >= Math.min(timeoutNanos / 2, MAX_REJOIN_NANOS));
+        names,
+        !wasClaimed || nowNanos - startNanos >= Math.min(timeoutNanos / 2, MAX_REJOIN_NANOS),
+        contendedPartitions.stream().boxed().toList());
+  }
+
+  private BitSet collectPartitions(List<Integer> partitions) {
+    int maxPartition =
+        context.placement().partitions().stream().mapToInt(Placement.Partition::id).max().orElse(0);
+    BitSet collected = new BitSet();
+    for (int partition : partitions) {
+      if (partition > maxPartition) {
+        throw new RequestException(
+            ErrorCode.INVALID_REQUEST, "the cluster has no partition " + partition);
+      }
+      collected.set(partition);
+    }
+    return collected;
   }
 }

@@ -56,6 +56,13 @@ public final class Subscriptions {
     return streams.getOutput(request.output()).getClaimCondition(request.subscription());
   }
 
+  /** Returns whether any consumer has claimed the subscription on this partition. */
+  public boolean wasClaimed(Request.ToSubscription request) {
+    EmitStream.Cursor cursor =
+        streams.getOutput(request.output()).getCursors().get(request.subscription());
+    return cursor != null && cursor.epoch() != 0;
+  }
+
   public Response.Claimed claimSubscription(Request.Claim request) {
     RequestException.validate(() -> Limits.checkKey("subscription name", request.subscription()));
     EmitStream output = streams.getOutput(request.output());

@@ -52,7 +52,7 @@ final class RequestRouter {
     this.context = context;
     this.admission = admission;
     this.subscriptions = subscriptions;
-    this.consumerGroups = new ConsumerGroups(context.clock());
+    this.consumerGroups = new ConsumerGroups(context);
     this.scans = new LogScanQueue(context);
     this.queries = queries;
     this.commands = commands;
@@ -82,7 +82,10 @@ final class RequestRouter {
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);
         case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek, bulkReadReserve);
         case Request.JoinSubscription join ->
-            context.host().respond(caller, consumerGroups.joinSubscription(join));
+            context
+                .host()
+                .respond(
+                    caller, consumerGroups.joinSubscription(join, subscriptions.wasClaimed(join)));
         case Request.Claim claim ->
             context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
         case Request.ConditionalClaim claim ->

@@ -373,9 +373,16 @@ public sealed interface Request extends Message {
    * Announces a consumer instance to the partition of the subscription's name, which forgets it
    * after {@code timeoutMillis}, or at once if that is 0. The list is held in memory, and only
    * guides how instances share partitions. Answered by {@link Response.Members}.
+   *
+   * @param heldPartitions those that the instance reads, is about to claim, or has not yet released
    */
   record JoinSubscription(
-      int partition, String output, String subscription, String member, long timeoutMillis)
+      int partition,
+      String output,
+      String subscription,
+      String member,
+      long timeoutMillis,
+      List<Integer> heldPartitions)
       implements ToSubscription {}
 
   /**

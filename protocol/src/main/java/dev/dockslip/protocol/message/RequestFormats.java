@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
 import java.util.List;
@@ -213,14 +214,18 @@ final class RequestFormats {
               (request, writer) ->
                   writeSubscription(request, writer)
                       .writeString(request.member())
-                      .writeVarint(request.timeoutMillis()),
+                      .writeVarint(request.timeoutMillis())
+                      .writeList(
+                          request.heldPartitions(),
+                          (partition, target) -> target.writeVarint(partition)),
               reader ->
                   new Request.JoinSubscription(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readString(),
                       reader.readString(),
-                      reader.readVarint())),
+                      reader.readVarint(),
+                      reader.readList(ByteReader::readVarintAsInt))),
           new MessageFormat<>(
               13,
               Request.Claim.class,

@@ -245,8 +245,10 @@ public sealed interface Response extends Message {
    * The live consumer instances of a subscription, sorted.
    *
    * @param complete false shortly after a change of leader, when instances may still be missing
+   * @param contendedPartitions those of the request's partitions that another instance holds too
    */
-  record Members(List<String> members, boolean complete) implements Response {}
+  record Members(List<String> members, boolean complete, List<Integer> contendedPartitions)
+      implements Response {}
 
   /** The consumer's new epoch on the partition, which only grows, and the stored cursor. */
   record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}

@@ -164,10 +164,15 @@ final class ResponseFormats {
               (response, writer) ->
                   writer
                       .writeList(response.members(), ResponseFormats::writeString)
-                      .writeBoolean(response.complete()),
+                      .writeBoolean(response.complete())
+                      .writeList(
+                          response.contendedPartitions(),
+                          (partition, target) -> target.writeVarint(partition)),
               reader ->
                   new Response.Members(
-                      reader.readList(ByteReader::readString), reader.readBoolean())),
+                      reader.readList(ByteReader::readString),
+                      reader.readBoolean(),
+                      reader.readList(ByteReader::readVarintAsInt))),
           new MessageFormat<>(
               140, Response.Claimed.class, ResponseFormats::writeClaim, ResponseFormats::readClaim),
           new MessageFormat<>(

@@ -60,6 +60,7 @@ final class NewCommand implements Callable<Integer> {
                 "src/main/java/" + packagePath + "/ShipmentApplication.java"),
             Map.entry(
                 "ShipmentHandler.java", "src/main/java/" + packagePath + "/ShipmentHandler.java"),
+            Map.entry("UpdateCounter.java", "src/main/java/" + packagePath + "/UpdateCounter.java"),
             Map.entry(
                 "ShipmentHandlerTest.java",
                 "src/test/java/" + packagePath + "/ShipmentHandlerTest.java"))) {

@@ -223,7 +223,8 @@ class InvalidRequestTest extends SimulatedScenario {
         new Request.ResolveCall(0, "item", drawText(), drawText(), drawInt(), bytes),
         new Request.ListFailures(
             0, simulator.drawElement(List.of(Request.FailureKind.values())), bytes),
-        new Request.JoinSubscription(0, drawText(), drawText(), drawText(), drawLong()),
+        new Request.JoinSubscription(
+            0, drawText(), drawText(), drawText(), drawLong(), List.of((int) (drawLong() >>> 33))),
         new Request.Claim(0, "log", drawText()),
         new Request.Fetch(
             0,
