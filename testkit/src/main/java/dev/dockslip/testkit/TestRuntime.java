@@ -217,6 +217,8 @@ public final class TestRuntime {
 
   /** Runs a dead letter again, with its original call ids and results. */
   public void redriveDeadLetter(DeadLetter letter) {
+    // Creates the subscription, which keeps the letter's emit for getDeadLetters.
+    fetchEmits(Output.DEAD_LETTERS.name());
     controlKey(letter.keyType(), letter.key(), Request.KeyAction.REDRIVE, letter.invocationId());
   }
 

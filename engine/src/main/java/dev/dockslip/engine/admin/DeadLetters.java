@@ -72,8 +72,21 @@ public final class DeadLetters {
 
   Invocation remove(KeyId keyId, long invocationId) {
     Invocation invocation = decodeInvocation(getRow(keyId, invocationId));
-    journal.removeBacklog(createKey(keyId, invocationId));
+    deleteLetter(createKey(keyId, invocationId));
     return invocation;
+  }
+
+  /** Returns whether the letter that {@code emit} reports is still stored. */
+  public static boolean hasLetter(Journal journal, Emit emit) {
+    return journal.get(createKey(new KeyId(emit.keyType(), emit.key()), emit.invocationId()))
+        != null;
+  }
+
+  private void deleteLetter(byte[] rowKey) {
+    journal.removeBacklog(rowKey);
+    // The letter's emit may be in the open entry, and only committed emits are trimmed.
+    journal.afterCommit(
+        () -> streams.onCursorReleased(streams.getOutput(Output.DEAD_LETTERS.name())));
   }
 
   private byte[] getRow(KeyId keyId, long invocationId) {
@@ -119,7 +132,7 @@ public final class DeadLetters {
       if (!hasFailedAfter(cursor.bound(), row.value())
           && (keyType.isEmpty() || letter.keyType().equals(keyType))
           && letter.error().contains(errorText)) {
-        journal.removeBacklog(row.key());
+        deleteLetter(row.key());
         page.countDeleted(1);
       }
     }

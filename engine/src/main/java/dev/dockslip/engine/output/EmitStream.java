@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,6 +309,24 @@ public final class EmitStream {
    */
   boolean trimBlocks() {
     return trimBlocksUpTo(cursors.values().stream().mapToLong(Cursor::sequence).min().orElse(0));
+  }
+
+  /**
+   * Deletes the oldest block of a stream without subscribers, if all its emits are obsolete, and
+   * returns whether it did.
+   */
+  boolean trimObsoleteBlock(Predicate<Emit> isObsolete) {
+    if (!cursors.isEmpty() || trimmedSequence == committedSequence) {
+      return false;
+    }
+    byte[] block = journal.getExisting(createBlockKey(trimmedSequence + 1));
+    for (ByteReader reader = readBlock(block); reader.hasRemaining(); ) {
+      if (!isObsolete.test(Emit.readFrom(reader))) {
+        return false;
+      }
+    }
+    trimBlocksUpTo(trimmedSequence + getEmitCount(block));
+    return true;
   }
 
   private boolean trimBlocksUpTo(long acknowledgedSequence) {

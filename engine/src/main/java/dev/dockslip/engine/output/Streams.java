@@ -1,5 +1,7 @@
 package dev.dockslip.engine.output;
 
+import dev.dockslip.api.Output;
+import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.processor.LeaderContext;
@@ -184,10 +186,16 @@ public final class Streams implements EmitStream.Listener {
         count > 0 && !context.journal().isEntryFull();
         count--) {
       EmitStream stream = untrimmedStreams.removeFirst();
-      if (stream.trimBlocks()) {
+      if (stream.trimBlocks() || trimRemovedLetters(stream)) {
         untrimmedStreams.add(stream);
       }
     }
+  }
+
+  /** Without a subscription, the emit of a dead letter is kept only as long as that letter. */
+  private boolean trimRemovedLetters(EmitStream stream) {
+    return stream.equals(outputs.get(Output.DEAD_LETTERS.name()))
+        && stream.trimObsoleteBlock(emit -> !DeadLetters.hasLetter(context.journal(), emit));
   }
 
   /** Writes the changed streams into the open log entry. */
