@@ -66,3 +66,58 @@ The marker is cleared after an attempt without an effect. The permit is taken af
 since a slow commit would otherwise release a burst. Only a tenth of a second of the rate limit is marked
 ahead. The marker's row exists from the call's creation, so the call stays at-most-once under a version
 with another policy. It holds the recovery id, because a forced recovery may have lost its last change.
+
+## Refusals that say nothing about earlier attempts
+
+The wait above assumed that a service answers a retry from its record of the call. A first response was
+lost, a gateway answered the retries with 400, and after the wait the handler saw a refusal of a placed hold.
+
+| option | verdict |
+| --- | --- |
+| A flag on `CallRefusedException` | Each existing `catch` would still place another hold |
+| Trust 402 and 422, and no other status | A guess about every service; a gateway uses both |
+| Leave the call unresolved | The key's timers wait even if its handler could cope |
+| **End the call as unknown** | Chosen. An uncaught one pauses the key, and `resolve-call` accepts it |
+
+This is the second option of the first table, with its cost: a decline that is in flight at a failover goes
+to an operator. A classifier, `Idempotent-Replayed` or a `maxProcessingTime` of zero avoids that.
+
+## Final answers
+
+404, 409 and redirects were retried for 21 hours. Refusing them at once would turn each deployment of the
+service, and each lock conflict, into refusals. They now count once they have been repeated for
+`maxProcessingTime`. The floor of a minute is a judgement; it keeps a policy of zero from refusing at the first
+409. 401 and 403 stay unbounded, because an operator can fix a credential, and nobody can undo a refusal.
+Stripe's two headers are read by the default classifier: no other meaning of them is known, and a separate
+classifier would help only those who knew that they needed it.
+
+## Attempts that never left
+
+A header supplier that outlasted the timeout made an unsent text unknown, because the engine's timeout came
+before the transport's report. Shorter deadlines in the transport cannot help while its thread is blocked. The
+timeout and the transport now race for one atomic state, so an attempt is either sent or known to be unsent.
+
+A service that closes an idle connection looks the same as one that loses a response. Shorter idle times
+only make that rarer, so at-most-once calls use a new connection each. The cost is a handshake per attempt; it
+was not measured.
+
+## Declaring that a service deduplicates
+
+The freight example would have texted twice through a provider without idempotency keys. Its texts are now
+at-most-once unless a property says otherwise.
+
+| default for all services | verdict |
+| --- | --- |
+| At most once | Each failover would pause the keys of every existing program, whose services do deduplicate |
+| None, so that each service must declare | Breaks every program, and the quickest fix is to paste the old default |
+| Detect it | Needs a duplicate request, which is the harm |
+| **Deduplicating, and the template and the manual name the alternative** | Kept |
+
+## Seed 29013634 of the simulator
+
+At 57d229ee, a key paused at a call's deadline 2.04 s after its handler ran, with a window of 3 s. The
+checker expected 2.7 s. A clock had jumped at 11.60 s and its node was killed, and the lower bound of the
+partition's time stood at 11.598 s when the handler ran at 12.289 s. The window must start at that bound: no
+node can prove that the first attempt came later, and a later start could send after the service has forgotten
+the id. The product was right, and the checker now counts from the invocation's time.
+`CallTest.windowStartsAtTheLowerBoundOfDisagreeingClocks` scripts the cause.

@@ -98,6 +98,27 @@ class Format2InvocationTest {
         .contains("repeats a property", "token");
   }
 
+  /** {@link CallIdGuard} pauses such an invocation after a recovery. */
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+  void asynchronousCallIdOfFormat2DoesNotDependOnItsRequest(
+      boolean isFormat2, boolean callsAsync, boolean expected) {
+    InvocationContext context =
+        createContext(
+            isFormat2 ? createInvocation("a", "a") : createInvocation("a"),
+            (handlerContext, event) -> {
+              if (isFormat2) {
+                handlerContext.call("hold", PAYMENTS, event);
+              }
+              if (callsAsync) {
+                handlerContext.callAsync("text", PAYMENTS, event);
+              }
+            });
+
+    assertThat(context.runHandler(null)).isInstanceOf(RunResult.Succeeded.class);
+    assertThat(context.hasRequestIndependentCallIds()).isEqualTo(expected);
+  }
+
   private RunResult runSetCalls(
       String journaledRequest, Function<List<String>, Set<String>> setFactory) {
     return runToCompletion(
@@ -122,21 +143,24 @@ class Format2InvocationTest {
 
   /** Runs {@code handler} on an empty key, and again after each further call's response. */
   private RunResult runToCompletion(Invocation invocation, KeyedHandler<String> handler) {
+    RunResult result = createContext(invocation, handler).runHandler(null);
+    return result instanceof RunResult.Suspended suspended
+        ? runToCompletion(addAnsweredCall(invocation, suspended.request()), handler)
+        : result;
+  }
+
+  private static InvocationContext createContext(
+      Invocation invocation, KeyedHandler<String> handler) {
     Application application =
         Application.builder()
             .addKeyType(new KeyType<>("item", Codec.utf8()), handler)
             .addService(PAYMENTS, URI.create("http://service.invalid/"))
             .build();
-    RunResult result =
-        new InvocationContext(
-                new InvocationEnvironment(CLUSTER_ID, 1, application, CallIdReplayTest.NO_WATCHERS),
-                KEY,
-                invocation,
-                new KeyData(KEY, new InMemoryStateStore().openPartition(0)))
-            .runHandler(null);
-    return result instanceof RunResult.Suspended suspended
-        ? runToCompletion(addAnsweredCall(invocation, suspended.request()), handler)
-        : result;
+    return new InvocationContext(
+        new InvocationEnvironment(CLUSTER_ID, 1, application, CallIdReplayTest.NO_WATCHERS),
+        KEY,
+        invocation,
+        new KeyData(KEY, new InMemoryStateStore().openPartition(0)));
   }
 
   private Invocation createInvocation(String event, String journaledRequest) {

@@ -6,7 +6,6 @@ import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +30,7 @@ class AsyncCallIdTest extends RecoveryScenario {
             String callId = context.callAsync("text", TEXTS, "count " + count);
             context.call("pay", PAYMENTS, passesCallId ? callId : "payment");
             if (count < minSuccessfulCount) {
+              context.abandonCall("pay");
               throw new TerminalException("handler failure");
             }
           }
@@ -78,11 +78,14 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids")
   void idThatARequestContainsIsNotReusedAfterARestore() {
-    redriveBeforeAndAfterRestore();
+    createDeadLetter();
 
-    assertThat(services.getCallIds()).as("distinct call ids").hasSize(3);
+    pauseAtRedriveAfterRestore(/* changesState= */ true);
+
+    assertThat(services.getRequests()).hasSize(2).endsWith("count 2");
+    assertThat(services.getAttempts()).hasSize(2);
+    assertThat(readCount("key")).as("processed events").isZero();
   }
 
   @ParameterizedTest
@@ -102,6 +105,8 @@ class AsyncCallIdTest extends RecoveryScenario {
             context.call("pay", PAYMENTS, textId);
             context.call("link", PAYMENTS, reformatsCallId ? noteId.replace("-", "") : noteId);
             if (count == 1) {
+              context.abandonCall("link");
+              context.abandonCall("pay");
               throw new TerminalException("handler failure");
             }
           }
@@ -138,8 +143,14 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(services.getRequests()).hasSize(3).endsWith("count 2", "count 1");
   }
 
-  /** {@code changesState} applies only to the redrive that the restore loses. */
   private void runRedrivesAroundRestore(boolean changesState) {
+    pauseAtRedriveAfterRestore(changesState);
+    awaitResult(client.getAdmin().forceRetryKey(ITEMS.name(), "key"));
+    runFor(Duration.ofSeconds(2));
+  }
+
+  /** {@code changesState} applies only to the redrive that the restore loses. */
+  private void pauseAtRedriveAfterRestore(boolean changesState) {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     minSuccessfulCount = 0;
     if (changesState) {
@@ -150,6 +161,8 @@ class AsyncCallIdTest extends RecoveryScenario {
     restoreNodes(copies, 1, 2, 3);
     awaitResult(client.getAdmin().enableCalls());
     redriveDeadLetter();
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertThat(waitUntilPaused("key").error()).contains("precedes a recovery", "--force");
   }
 
   private void createDeadLetter() {
