@@ -39,6 +39,13 @@ The options were reasoned, and only the last was built.
 `dockslip submit` already had a running checksum in its positions, and an `Idempotency-Key` with another
 body was already refused with 422. Neither changed.
 
+## Cost
+
+`CostBudgetTest` has 20,000 events of a named producer in batches of a few, which is the worst case. In its `state` workload,
+row writes rose from 64,275 to 80,160, log bytes by 3% and peer bytes by 8%; fsyncs and latency stayed within 1%. The row is
+per batch, so a batch of hundreds adds little more than 5 bytes per event. Keeping the latest checksums in the producer's row
+would save rows, but log them again in every entry. Throughput was not measured.
+
 ## What cannot be done
 
 No bounded state verifies every partial resend: if n inputs leave fewer than n bits, two histories that differ

@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 47914 102 64275 20238 6551 3430 67217
-          hot-key | 1 | 20526 29 2787 12861 4439 3024 61276
-          postponed-timer | 2000 | 48043 102 70833 20453 6765 3432 66658
-          fired-timer | 20000 | 55607 138 244708 25300 9189 4160 83548
-          message | 2000 | 51917 210 174741 32350 14129 4222 92194
-          call | 2000 | 51093 281 110993 39201 18785 3521 234143
+          state | 2000 | 48220 102 80160 20866 7083 3445 67291
+          hot-key | 1 | 20566 29 9041 13348 4755 3029 62445
+          postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
+          fired-timer | 20000 | 55353 144 268539 26035 9637 4167 86297
+          message | 2000 | 51266 222 190430 32864 14548 4224 95049
+          call | 2000 | 51119 285 123423 39933 19303 3528 237486
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
