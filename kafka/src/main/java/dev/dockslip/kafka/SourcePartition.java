@@ -289,7 +289,7 @@ final class SourcePartition {
       return;
     }
     boolean isUnchanged =
-        record != null && offset == expectedRecord.offset()
+        (record != null && offset == expectedRecord.offset())
             ? RecordChecksum.compute(record).equals(expectedRecord)
             : settings.allowsCompaction();
     if (!isUnchanged) {

@@ -176,7 +176,8 @@ class DelayedRequestTest {
     try (var socket = new Socket(address.getHost(), address.getPort())) {
       var output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(request.remaining());
-      output.write(request.array(), request.position(), request.remaining());
+      output.write(
+          request.array(), request.arrayOffset() + request.position(), request.remaining());
       assertThat(new DataInputStream(socket.getInputStream()).readInt()).isPositive();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
