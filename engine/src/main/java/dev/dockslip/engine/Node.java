@@ -30,8 +30,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * One member of a cluster. Every method is called on the environment's event loop.
  *
  * <p>An event passes from {@link ClientConnections} through {@link Partition} to its partition's
- * {@link Leader}, which runs the handler and proposes the record. {@link ReplicationHost}
- * replicates it, and its commit releases the acknowledgement and the emits.
+ * {@code PartitionProcessor}, which runs the handler and proposes the record. {@link
+ * ReplicationHost} replicates it, and its commit releases the acknowledgement and the emits.
  */
 public final class Node {
   /** Bounds the journal pages in progress, however many partitions the node leads. */
