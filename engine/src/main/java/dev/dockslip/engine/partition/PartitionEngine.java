@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The worker threads' side of a partition: a mailbox, the rows, and the {@link Leader} while this
+ * The worker threads' side of a partition: a mailbox, the rows, and the {@link PartitionProcessor} while this
  * replica leads. Its monitor guards all of that, and is released while a handler runs. Actions for
  * the event loop are collected and handed over in batches, in order.
  */

@@ -105,9 +105,10 @@ public final class InvoiceHandler implements KeyedHandler<InvoiceEvent> {
   }
 
   private static void settleInvoice(Context context, Invoice invoice, long amountCents) {
-    Invoice settled = transferMoney(context, invoice, amountCents);
+    // No timer is left that the calls could delay, so their waits need no bound.
     context.timers().cancel(OFFER_EXPIRY_TIMER);
     context.timers().cancel(DUE_TIMER);
+    Invoice settled = transferMoney(context, invoice, amountCents);
     if (settled.status() == Status.REFUND_REFUSED) {
       // A later invocation pauses the key, so that skipping it cannot discard the debit's record.
       saveInvoice(context, settled);
