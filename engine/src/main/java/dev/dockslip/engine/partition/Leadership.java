@@ -29,7 +29,10 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the {@link PartitionProcessor} of one term to its partition, and cuts it off when the term ends. */
+/**
+ * Connects the {@link PartitionProcessor} of one term to its partition, and cuts it off when the
+ * term ends.
+ */
 final class Leadership implements LeaderHost {
   private final long term;
   private final PartitionEngine engine;

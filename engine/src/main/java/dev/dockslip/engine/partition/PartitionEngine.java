@@ -25,9 +25,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The worker threads' side of a partition: a mailbox, the rows, and the {@link PartitionProcessor} while this
- * replica leads. Its monitor guards all of that, and is released while a handler runs. Actions for
- * the event loop are collected and handed over in batches, in order.
+ * The worker threads' side of a partition: a mailbox, the rows, and the {@link PartitionProcessor}
+ * while this replica leads. Its monitor guards all of that, and is released while a handler runs.
+ * Actions for the event loop are collected and handed over in batches, in order.
  */
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
 
