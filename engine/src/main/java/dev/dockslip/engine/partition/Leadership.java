@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects the {@code PartitionProcessor} of one term to its partition, and cuts it off when the
+ * Connects the {@link PartitionProcessor} of one term to its partition, and cuts it off when the
  * term ends.
  */
 final class Leadership implements LeaderHost {
