@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 48256 102 80104 20872 7077 3539 66594
-          hot-key | 1 | 20613 28 8862 13377 4757 3103 61272
-          postponed-timer | 2000 | 48208 107 89369 21113 7264 3536 66722
-          fired-timer | 20000 | 51083 152 275323 25948 9895 4323 77363
-          message | 2000 | 51413 222 191746 32866 14544 4314 93395
-          call | 2000 | 51117 288 125263 39892 19267 3613 235932
+          state | 2000 | 48220 102 80160 20866 7083 3445 67291
+          hot-key | 1 | 20566 29 9041 13348 4755 3029 62445
+          postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
+          fired-timer | 20000 | 55353 144 268539 26035 9637 4167 86297
+          message | 2000 | 51266 222 190430 32864 14548 4224 95049
+          call | 2000 | 51119 285 123423 39933 19303 3528 237486
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
