@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.api.Codec;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
@@ -36,9 +37,14 @@ public record Emitted<T>(
               emit.keyType(),
               emit.key(),
               emit.invocationId(),
-              codec.decode(emit.payload()),
+              decodePayload(emit, codec),
               emit.traceContext()));
     }
     return Collections.unmodifiableList(decoded);
   }
+
+/** Legacy JSON with two readings fails like any payload that cannot be decoded. */
+private static <T> T decodePayload(Emit emit, Codec<T> codec) {
+return emit.isLegacy() ? CodecScope.runDecoding(error -> {}, () -> codec.decode(emit.payload())) : codec.decode(emit.payload());
+}
 }

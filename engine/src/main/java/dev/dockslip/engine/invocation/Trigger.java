@@ -18,9 +18,7 @@ public sealed interface Trigger {
   }
 
   /** Returns whether a release before data format 4 has stored the payload. */
-  default boolean isLegacy() {
-    return false;
-  }
+  boolean isLegacy();
 
   /** Returns a short description for operators. */
   String describe();
@@ -144,7 +142,12 @@ public sealed interface Trigger {
           TraceContext.readNullable(reader));
     }
 
-    AsyncResult withResult(AttemptResult.Definite result) {
+    @Override
+public boolean isLegacy() {
+return service.isEmpty();
+}
+
+AsyncResult withResult(AttemptResult.Definite result) {
       return new AsyncResult(
           service, isLate, name, callId, result.refusalStatus(), result.body(), traceContext);
     }

@@ -49,14 +49,14 @@ class LegacyPayloadTest {
 
   @Test
   void legacyTriggerPausesItsKeyUntilItsClassDeclaresTheReading() {
-    for (Trigger trigger : List.of(readLegacyEvent(), readLegacyTimer())) {
+    for (Trigger trigger : List.of(readLegacyEvent(), readLegacyTimer(), readLegacyResult())) {
       Invocation invocation = storeInvocation(createInvocation(trigger));
 
       assertPaused(runHandler(Load.class, invocation));
       assertThat(runHandler(DeclaredLoad.class, invocation))
           .isInstanceOf(RunResult.Succeeded.class);
     }
-    assertThat(weights).containsExactly(5000L, 5000L);
+    assertThat(weights).containsExactly(5000L, 5000L, 5000L);
   }
 
   @Test
@@ -169,7 +169,11 @@ class LegacyPayloadTest {
         new ByteWriter().writeByte(1).writeString("timer").writeVarint(1).writeBytes(JSON));
   }
 
-  private static Trigger readTrigger(ByteWriter row) {
+  private static Trigger readLegacyResult() {
+return readTrigger(new ByteWriter().writeByte(2).writeString("weigh").writeString("id").writeVarint(0).writeBytes(JSON).writeByte(0));
+}
+
+private static Trigger readTrigger(ByteWriter row) {
     return Trigger.readFrom(new ByteReader(row.toByteArray()));
   }
 
