@@ -1,7 +1,7 @@
 package dev.dockslip.client;
 
-import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
 import java.util.ArrayList;
@@ -43,8 +43,10 @@ public record Emitted<T>(
     return Collections.unmodifiableList(decoded);
   }
 
-/** Legacy JSON with two readings fails like any payload that cannot be decoded. */
-private static <T> T decodePayload(Emit emit, Codec<T> codec) {
-return emit.isLegacy() ? CodecScope.runDecoding(error -> {}, () -> codec.decode(emit.payload())) : codec.decode(emit.payload());
-}
+  /** Legacy JSON with two readings fails like any payload that cannot be decoded. */
+  private static <T> T decodePayload(Emit emit, Codec<T> codec) {
+    return emit.isLegacy()
+        ? CodecScope.runDecoding(error -> {}, () -> codec.decode(emit.payload()))
+        : codec.decode(emit.payload());
+  }
 }

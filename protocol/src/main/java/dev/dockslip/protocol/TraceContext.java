@@ -46,27 +46,27 @@ public record TraceContext(String traceparent, String tracestate) {
         : new TraceContext(traceparent, TRACESTATE.matcher(tracestate).matches() ? tracestate : "");
   }
 
-public static ByteWriter writeNullable(@Nullable TraceContext context, ByteWriter writer) {
-writer.writeBoolean(context != null);
-return context == null ? writer : context.writeTo(writer);
-}
+  public static ByteWriter writeNullable(@Nullable TraceContext context, ByteWriter writer) {
+    writer.writeBoolean(context != null);
+    return context == null ? writer : context.writeTo(writer);
+  }
 
-/** Reads what {@link #writeNullable} has written. */
-public static @Nullable TraceContext readNullable(ByteReader reader) {
-return reader.readBoolean() ? readFrom(reader) : null;
-}
+  /** Reads what {@link #writeNullable} has written. */
+  public static @Nullable TraceContext readNullable(ByteReader reader) {
+    return reader.readBoolean() ? readFrom(reader) : null;
+  }
 
-public ByteWriter writeTo(ByteWriter writer) {
-return writer.writeString(traceparent).writeString(tracestate);
-}
+  public ByteWriter writeTo(ByteWriter writer) {
+    return writer.writeString(traceparent).writeString(tracestate);
+  }
 
-public static TraceContext readFrom(ByteReader reader) {
-try {
- return new TraceContext(reader.readString(), reader.readString());
-} catch (IllegalArgumentException exception) {
- throw new MalformedDataException(String.valueOf(exception.getMessage()));
-}
-}
+  public static TraceContext readFrom(ByteReader reader) {
+    try {
+      return new TraceContext(reader.readString(), reader.readString());
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException(String.valueOf(exception.getMessage()));
+    }
+  }
 
   /** Returns the bytes that {@code context} adds to whatever carries it. */
   public static int getSize(@Nullable TraceContext context) {

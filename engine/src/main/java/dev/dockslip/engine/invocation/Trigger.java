@@ -143,11 +143,11 @@ public sealed interface Trigger {
     }
 
     @Override
-public boolean isLegacy() {
-return service.isEmpty();
-}
+    public boolean isLegacy() {
+      return service.isEmpty();
+    }
 
-AsyncResult withResult(AttemptResult.Definite result) {
+    AsyncResult withResult(AttemptResult.Definite result) {
       return new AsyncResult(
           service, isLate, name, callId, result.refusalStatus(), result.body(), traceContext);
     }

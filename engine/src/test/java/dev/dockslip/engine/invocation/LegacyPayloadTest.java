@@ -170,10 +170,17 @@ class LegacyPayloadTest {
   }
 
   private static Trigger readLegacyResult() {
-return readTrigger(new ByteWriter().writeByte(2).writeString("weigh").writeString("id").writeVarint(0).writeBytes(JSON).writeByte(0));
-}
+    return readTrigger(
+        new ByteWriter()
+            .writeByte(2)
+            .writeString("weigh")
+            .writeString("id")
+            .writeVarint(0)
+            .writeBytes(JSON)
+            .writeByte(0));
+  }
 
-private static Trigger readTrigger(ByteWriter row) {
+  private static Trigger readTrigger(ByteWriter row) {
     return Trigger.readFrom(new ByteReader(row.toByteArray()));
   }
 

@@ -12,13 +12,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isLegacy whether a release before data format 4 has stored the payload
  */
-public record Emit(String keyType, String key, long invocationId, byte[] payload, @Nullable TraceContext traceContext, boolean isLegacy) {
-/** Creates an emit of this release. */
-public Emit(String keyType, String key, long invocationId, byte[] payload, @Nullable TraceContext traceContext) {
-this(keyType, key, invocationId, payload, traceContext, /* isLegacy= */ false);
-}
+public record Emit(
+    String keyType,
+    String key,
+    long invocationId,
+    byte[] payload,
+    @Nullable TraceContext traceContext,
+    boolean isLegacy) {
+  /** Creates an emit of this release. */
+  public Emit(
+      String keyType,
+      String key,
+      long invocationId,
+      byte[] payload,
+      @Nullable TraceContext traceContext) {
+    this(keyType, key, invocationId, payload, traceContext, /* isLegacy= */ false);
+  }
 
-/** Creates an emit without trace context. */
+  /** Creates an emit without trace context. */
   public Emit(String keyType, String key, long invocationId, byte[] payload) {
     this(keyType, key, invocationId, payload, null);
   }
@@ -28,14 +39,15 @@ this(keyType, key, invocationId, payload, traceContext, /* isLegacy= */ false);
     new PayloadTrailer(traceContext, isLegacy).writeTo(writer);
   }
 
-public static Emit readFrom(ByteReader reader) {
-String keyType = reader.readString();
-String key = reader.readString();
-long invocationId = reader.readVarint();
-byte[] payload = reader.readBytes();
-PayloadTrailer trailer = PayloadTrailer.readFrom(reader);
-return new Emit(keyType, key, invocationId, payload, trailer.traceContext(), trailer.isLegacy());
-}
+  public static Emit readFrom(ByteReader reader) {
+    String keyType = reader.readString();
+    String key = reader.readString();
+    long invocationId = reader.readVarint();
+    byte[] payload = reader.readBytes();
+    PayloadTrailer trailer = PayloadTrailer.readFrom(reader);
+    return new Emit(
+        keyType, key, invocationId, payload, trailer.traceContext(), trailer.isLegacy());
+  }
 
   public static List<Emit> readBlock(byte[] block) {
     List<Emit> emits = new ArrayList<>();
