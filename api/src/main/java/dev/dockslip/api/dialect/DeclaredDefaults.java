@@ -2,6 +2,7 @@ package dev.dockslip.api.dialect;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -29,6 +30,7 @@ final class DeclaredDefaults {
   private final @Nullable PrimaryConstructor primary;
   private final List<Field> fields;
   private final Map<Field, Provider> providers = new HashMap<>();
+  private final @Nullable Constructor<?> blankConstructor;
   private final boolean isKotlin;
   private final boolean needsConstructor;
 
@@ -40,6 +42,11 @@ final class DeclaredDefaults {
     this.type = type;
     primary = PrimaryConstructor.findConstructor(type).orElse(null);
     isKotlin = PrimaryConstructor.isKotlinClass(type);
+    blankConstructor =
+        Arrays.stream(type.getDeclaredConstructors())
+            .filter(each -> each.getParameterCount() == 0 && each.trySetAccessible())
+            .findFirst()
+            .orElse(null);
     fields =
         Stream.<Class<?>>iterate(
                 type, owner -> !DeclarationCheck.isPlatformClass(owner), Class::getSuperclass)
@@ -100,8 +107,13 @@ final class DeclaredDefaults {
     if (type.isRecord()) {
       return initialized;
     }
+    // A setter of another name may have assigned an absent field.
+    Object blank = blankConstructor == null ? null : blankConstructor.newInstance();
     for (Field field : absentFields) {
-      field.set(value, field.get(initialized));
+      if (isZero(field, value)
+          || (blank != null && Objects.deepEquals(field.get(value), field.get(blank)))) {
+        field.set(value, field.get(initialized));
+      }
     }
     return value;
   }

@@ -6,7 +6,6 @@ import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +15,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.annotation.JsonPOJOBuilder;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /**
  * Translates the annotations of other JSON libraries to those of Jackson 3. Within {@link
@@ -65,6 +64,7 @@ public final class ForeignAnnotations {
           translateJackson2(JsonDeserialize.class, "keyAs"),
           translateJackson2(JsonDeserialize.class, "contentAs"),
           translateJackson2(JsonDeserialize.class, "builder"),
+          translateJackson2(JsonSerialize.class, "using"),
           translateJackson2(JsonSerialize.class, "as"),
           translateJackson2(JsonSerialize.class, "keyAs"),
           translateJackson2(JsonSerialize.class, "contentAs"),
@@ -99,8 +99,12 @@ public final class ForeignAnnotations {
   private static final Pattern BUILT_IN_HANDLERS =
       Pattern.compile("com\\.fasterxml\\.jackson\\.datatype\\.jsr310\\..*");
 
-  private static final Pattern JACKSON_2_STRATEGY =
-      Pattern.compile("com\\.fasterxml\\.jackson\\.databind\\.PropertyNamingStrateg(y|ies)\\$.*");
+  /** The classes of Jackson 3 that replace those of the same simple name in Jackson 2. */
+  private static final List<Class<?>> COUNTERPARTS =
+      Stream.concat(
+              Stream.of(PropertyNamingStrategies.class.getClasses()),
+              Stream.of(ToStringSerializer.class))
+          .toList();
 
   private ForeignAnnotations() {}
 
@@ -124,9 +128,11 @@ public final class ForeignAnnotations {
       }
       for (Translation translation : TRANSLATIONS) {
         if (translation.target == type && translation.source.equals(getName(annotation))) {
-          Object value = readSetAttributes(annotation).get(translation.sourceAttribute);
-          if (value != null && !isUnsupportedStrategy(translation, value)) {
-            values.putIfAbsent(translation.targetAttribute, convertValue(type, value));
+          Object value =
+              convertValue(
+                  translation, readSetAttributes(annotation).get(translation.sourceAttribute));
+          if (value != null) {
+            values.putIfAbsent(translation.targetAttribute, value);
           }
         }
       }
@@ -172,7 +178,7 @@ public final class ForeignAnnotations {
     for (Translation translation : translations) {
       attributes.computeIfPresent(
           translation.sourceAttribute,
-          (unused, value) -> isUnsupportedStrategy(translation, value) ? value : null);
+          (unused, value) -> convertValue(translation, value) == null ? value : null);
     }
     return attributes.isEmpty() ? null : description + " with " + attributes;
   }
@@ -190,26 +196,20 @@ public final class ForeignAnnotations {
         .replace(".fastjson.", ".fastjson2.");
   }
 
-  private static Object convertValue(Class<?> target, Object value) {
-    if (target == JsonAlias.class && value instanceof String name) {
+  /** Returns null for null, and for a class of Jackson 2 that has no counterpart. */
+  private static @Nullable Object convertValue(Translation translation, @Nullable Object value) {
+    if (translation.target == JsonAlias.class && value instanceof String name) {
       return new String[] {name};
+    } else if (value instanceof Class<?> type
+        && (translation.target == JsonNaming.class
+            || translation.targetAttribute.equals("using"))) {
+      return COUNTERPARTS.stream()
+          .filter(candidate -> candidate.getSimpleName().equals(type.getSimpleName()))
+          .filter(unused -> type.getName().startsWith("com.fasterxml.jackson.databind."))
+          .findFirst()
+          .orElse(null);
     }
-    return target == JsonNaming.class ? findStrategy(value) : value;
-  }
-
-  private static boolean isUnsupportedStrategy(Translation translation, Object value) {
-    return translation.target == JsonNaming.class
-        && findStrategy(value) == PropertyNamingStrategy.class;
-  }
-
-  /** Returns the base class if Jackson 3 has no counterpart of {@code strategy}. */
-  private static Class<?> findStrategy(Object strategy) {
-    Class<?> type = (Class<?>) strategy;
-    return Arrays.stream(PropertyNamingStrategies.class.getClasses())
-        .filter(candidate -> candidate.getSimpleName().equals(type.getSimpleName()))
-        .filter(unused -> JACKSON_2_STRATEGY.matcher(type.getName()).matches())
-        .findFirst()
-        .orElse(PropertyNamingStrategy.class);
+    return value;
   }
 
   /** Returns the attributes whose values are not their defaults. */

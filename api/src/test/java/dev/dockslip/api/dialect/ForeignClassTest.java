@@ -11,8 +11,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.std.StringDeserializer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.google.gson.annotations.JsonAdapter;
 import com.google.gson.annotations.SerializedName;
 import dev.dockslip.api.Codec;
@@ -118,6 +120,31 @@ class ForeignClassTest {
       assertThat(codec.decode(codec.encode(crate)).tags).isNull();
       assertThat(VersionedCodec.fromCodec(codec).decodeStored(legacy).tags).isNull();
     }
+  }
+
+  static final class Invoice {
+    private final String id;
+    private long cents = 100;
+
+    Invoice(String id) {
+      this.id = id;
+    }
+
+    public void setDollars(long dollars) {
+      cents = dollars * 100;
+    }
+  }
+
+  @Test
+  void defaultValueDoesNotReplaceWhatASetterOfAnotherNameHasAssigned() {
+    assertThat(decodeJson(Invoice.class, "{\"id\":\"i\",\"dollars\":7}").cents).isEqualTo(700);
+  }
+
+  record Order(@JsonSerialize(using = ToStringSerializer.class) long id) {}
+
+  @Test
+  void numberThatJackson2WritesAsTextIsWrittenAsText() {
+    assertThat(encodeJson(Order.class, new Order(7))).isEqualTo("{\"id\":\"7\"}");
   }
 
   static final class Bin {

@@ -67,7 +67,7 @@ public final class ValueClasses {
   public record Report(int classCount, List<Finding> findings) {}
 
   /** A class literal, and the call that follows it. */
-  private record Declaration(Class<?> type, String method) {
+  private record Declaration(ClassDesc literal, String method) {
     boolean isState() {
       return method.matches(".*/((Value|Map)State\\.\\w+|Codec\\.strictJson)");
     }
@@ -96,7 +96,18 @@ public final class ValueClasses {
     }
     Set<Class<?>> classes = new LinkedHashSet<>();
     for (Declaration declaration : check.declarations) {
-      classes.addAll(check.checkDeclaration(declaration));
+      try {
+        classes.addAll(check.checkDeclaration(declaration));
+      } catch (LinkageError | TypeNotPresentException failure) {
+        // A node could not load it either, so it matters only if the API gets it directly.
+        if (declaration.method.startsWith(API_PREFIX)) {
+          check.findings.add(
+              new Finding(
+                  declaration.literal.displayName(),
+                  Problem.UNSUPPORTED,
+                  "it cannot be loaded: " + failure));
+        }
+      }
     }
     return new Report(
         classes.size(),
@@ -128,8 +139,7 @@ public final class ValueClasses {
           && call.type().stringValue().matches(".*Ljava/lang/Class;.*\\).*")) {
         String target = call.owner().asInternalName() + "." + call.name().stringValue();
         if (!target.startsWith("java/") && !target.endsWith(".getLogger")) {
-          literals.forEach(
-              literal -> declarations.add(new Declaration(loadClass(literal), target)));
+          literals.forEach(literal -> declarations.add(new Declaration(literal, target)));
         }
         literals.clear();
       }
@@ -142,7 +152,7 @@ public final class ValueClasses {
   }
 
   private Set<Class<?>> checkDeclaration(Declaration declaration) throws IOException {
-    Class<?> root = declaration.type;
+    Class<?> root = loadClass(declaration.literal);
     Set<Class<?>> classes = DeclarationCheck.listClasses(root);
     try {
       if (declaration.isMessage()) {

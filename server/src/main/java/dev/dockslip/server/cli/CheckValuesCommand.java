@@ -27,7 +27,7 @@ final class CheckValuesCommand implements Callable<Integer> {
     ValueClasses.Report report;
     try {
       report = ValueClasses.checkApplication(jar);
-    } catch (IllegalArgumentException | LinkageError | TypeNotPresentException failure) {
+    } catch (IllegalArgumentException failure) {
       throw new IllegalArgumentException(
           "--app " + jar + " cannot be examined: " + failure, failure);
     }
