@@ -43,6 +43,8 @@ public final class PartitionSummary {
   private final SortedMap<Long, Long> receivedSequences = new TreeMap<>();
   private long timeMillis;
   private int recoveryId;
+  private boolean areMessagesSuspended;
+  private boolean areArchivedCallsSuspended;
 
   /** Reads the values from all of a partition's {@code rows}. */
   public static PartitionSummary loadFrom(RowReader rows) {
@@ -67,6 +69,8 @@ public final class PartitionSummary {
     PartitionSummary summary = new PartitionSummary();
     summary.timeMillis = reader.readVarint();
     summary.recoveryId = reader.readVarintAsInt();
+    summary.areMessagesSuspended = reader.readBoolean();
+    summary.areArchivedCallsSuspended = reader.readBoolean();
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       summary.sentMessages.put(
           reader.readVarint(), new SentMessages(reader.readVarint(), reader.readVarint()));
@@ -78,7 +82,12 @@ public final class PartitionSummary {
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarint(timeMillis).writeVarint(recoveryId).writeVarint(sentMessages.size());
+    writer
+        .writeVarint(timeMillis)
+        .writeVarint(recoveryId)
+        .writeBoolean(areMessagesSuspended)
+        .writeBoolean(areArchivedCallsSuspended)
+        .writeVarint(sentMessages.size());
     sentMessages.forEach(
         (id, sent) ->
             writer
@@ -93,6 +102,8 @@ public final class PartitionSummary {
     PartitionSummary copy = new PartitionSummary();
     copy.timeMillis = timeMillis;
     copy.recoveryId = recoveryId;
+    copy.areMessagesSuspended = areMessagesSuspended;
+    copy.areArchivedCallsSuspended = areArchivedCallsSuspended;
     copy.sentMessages.putAll(sentMessages);
     copy.receivedSequences.putAll(receivedSequences);
     return copy;
@@ -119,6 +130,8 @@ public final class PartitionSummary {
       PartitionHeader header = PartitionHeader.decode(value);
       timeMillis = header.time;
       recoveryId = header.recoveryId;
+      areMessagesSuspended = header.areMessagesSuspended();
+      areArchivedCallsSuspended = header.areArchivedCallsSuspended();
     } else if (Table.STREAM.hasRow(key)) {
       String name = Table.readFields(key).readString();
       if (Streams.isOutbox(name)) {
@@ -147,6 +160,16 @@ public final class PartitionSummary {
     return recoveryId;
   }
 
+  /** Returns whether the partition sends no messages, after a forced recovery. */
+  public boolean areMessagesSuspended() {
+    return areMessagesSuspended;
+  }
+
+  /** Returns whether even the calls with archived intents wait for an operator. */
+  public boolean areArchivedCallsSuspended() {
+    return areArchivedCallsSuspended;
+  }
+
   /** Returns the outboxes, by the {@link Outbox#createId} of their target. */
   public Map<Long, SentMessages> getSentMessages() {
     return Collections.unmodifiableMap(sentMessages);
@@ -162,13 +185,21 @@ public final class PartitionSummary {
     return other instanceof PartitionSummary summary
         && timeMillis == summary.timeMillis
         && recoveryId == summary.recoveryId
+        && areMessagesSuspended == summary.areMessagesSuspended
+        && areArchivedCallsSuspended == summary.areArchivedCallsSuspended
         && sentMessages.equals(summary.sentMessages)
         && receivedSequences.equals(summary.receivedSequences);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(timeMillis, recoveryId, sentMessages, receivedSequences);
+    return Objects.hash(
+        timeMillis,
+        recoveryId,
+        areMessagesSuspended,
+        areArchivedCallsSuspended,
+        sentMessages,
+        receivedSequences);
   }
 
   @Override

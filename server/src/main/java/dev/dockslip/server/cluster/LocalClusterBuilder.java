@@ -1,12 +1,13 @@
 package dev.dockslip.server.cluster;
 
 import dev.dockslip.api.ApplicationProvider;
-import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.server.config.ServerConfiguration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class LocalClusterBuilder {
   @Nullable Integer basePort;
   @Nullable String cores;
   boolean isDetached;
+  Consumer<List<ServerConfiguration>> founder =
+      configurations -> configurations.forEach(ClusterDirectory::bootstrapNode);
   IntFunction<List<String>> commandPrefix = _ -> List.of();
   IntFunction<Map<String, String>> environment = _ -> Map.of();
   PeerAddressMapper peerAddressMapper = (_, _, listenAddress) -> listenAddress;
@@ -80,11 +83,6 @@ public final class LocalClusterBuilder {
   /** Adds a property for {@link ApplicationProvider#createApplication}. */
   public LocalClusterBuilder applicationProperty(String name, String value) {
     return setting("application.property." + name, value);
-  }
-
-  /** Makes the nodes upload to {@code uri}. A directory is created if it is missing. */
-  public LocalClusterBuilder archive(String uri) {
-    return setting("archive.uri", ArchiveSettings.parseLocation(uri, Path.of("")));
   }
 
   /** Sets one setting of every node's configuration file. */
@@ -136,6 +134,12 @@ public final class LocalClusterBuilder {
   /** Routes client traffic, such as through proxies. Called once per node. */
   public LocalClusterBuilder clientAddressMapper(ClientAddressMapper mapper) {
     this.clientAddressMapper = mapper;
+    return this;
+  }
+
+  /** Replaces the bootstrap of a new cluster's data directories, as a restore does. */
+  public LocalClusterBuilder founder(Consumer<List<ServerConfiguration>> founder) {
+    this.founder = founder;
     return this;
   }
 
