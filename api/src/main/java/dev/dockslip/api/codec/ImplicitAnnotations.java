@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.dockslip.api.codec.Mappers.Option;
+import dev.dockslip.api.dialect.DialectIntrospector;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Set;
@@ -29,7 +30,7 @@ import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.Converter;
 
 /** What the codecs assume where a class has no Jackson annotation. */
-final class ImplicitAnnotations extends PrimitiveInclusion {
+final class ImplicitAnnotations extends DialectIntrospector {
   private static final long serialVersionUID = 1;
   private static final JsonTypeInfo.Value TYPE_PROPERTY =
       JsonTypeInfo.Value.from(SealedType.class.getAnnotation(JsonTypeInfo.class));
@@ -193,16 +194,32 @@ final class ImplicitAnnotations extends PrimitiveInclusion {
 
   /**
    * Without omissions, only a null that would decode to an empty {@code Optional} or tree is
-   * omitted.
+   * omitted. Otherwise primitives are exempt from their class's {@code NON_NULL}: the JSON stays
+   * the same, but Blackbird generates no code for a property that omits null.
    */
   @Override
   public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
-    if (!writesAllFields) {
-      return super.findPropertyInclusion(config, annotated);
+    if (writesAllFields) {
+      return annotated instanceof AnnotatedMember member && Classes.wrapsNull(member.getType())
+          ? JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)
+          : JsonInclude.Value.empty();
     }
-    return annotated instanceof AnnotatedMember member && Classes.wrapsNull(member.getType())
-        ? JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)
-        : JsonInclude.Value.empty();
+    JsonInclude.Value inclusion = super.findPropertyInclusion(config, annotated);
+    return inclusion.getValueInclusion() == JsonInclude.Include.USE_DEFAULTS
+            && annotated instanceof AnnotatedMember member
+            && member.getRawType().isPrimitive()
+            && omitsOnlyNull(config, member.getDeclaringClass())
+        ? inclusion.withValueInclusion(JsonInclude.Include.ALWAYS)
+        : inclusion;
+  }
+
+  /** Returns false unless {@code type} is final, because a subclass may omit further values. */
+  private boolean omitsOnlyNull(MapperConfig<?> config, Class<?> type) {
+    return Modifier.isFinal(type.getModifiers())
+        && super.findPropertyInclusion(
+                    config, AnnotatedClassResolver.resolveWithoutSuperTypes(config, type))
+                .getValueInclusion()
+            == JsonInclude.Include.NON_NULL;
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.dockslip.api.dialect.AbsentProperties;
 import dev.dockslip.api.dialect.NameSpellings;
 import dev.dockslip.api.dialect.ScalarSpellings;
+import dev.dockslip.api.dialect.TimeNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -152,7 +153,7 @@ final class Mappers {
         List.of(
             new Constants(),
             new StrictScalars(),
-            new TimeNumbers(isState),
+            new TimeNumbers(isState, error -> CodecScope.getCurrent().reportAmbiguity(error)),
             new StoredContainers(isState)));
     modifiers.addAll(
         isState

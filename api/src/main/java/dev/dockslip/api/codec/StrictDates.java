@@ -1,8 +1,9 @@
 package dev.dockslip.api.codec;
 
-import static dev.dockslip.api.codec.TimeNumbers.MILLISECOND_TYPES;
+import static dev.dockslip.api.dialect.TimeNumbers.MILLISECOND_TYPES;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.dockslip.api.dialect.TimeNumbers;
 import java.text.ParsePosition;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -1,8 +1,7 @@
-package dev.dockslip.api.codec;
+package dev.dockslip.api.dialect;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.dockslip.api.NumericTime;
-import dev.dockslip.api.dialect.ForeignAnnotations;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.Calendar;
 import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -28,11 +28,11 @@ import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
 /** Reads a number for a time or a duration only if its unit is declared or beyond doubt. */
-final class TimeNumbers extends ValueDeserializerModifier {
+public final class TimeNumbers extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
   /** The classes for which Jackson reads any number as milliseconds. */
-  static final Set<Class<?>> MILLISECOND_TYPES =
+  public static final Set<Class<?>> MILLISECOND_TYPES =
       Set.of(
           Date.class,
           java.sql.Date.class,
@@ -59,13 +59,20 @@ final class TimeNumbers extends ValueDeserializerModifier {
 
   private final boolean isState;
 
-  /** State has only ever held milliseconds for the {@link #MILLISECOND_TYPES}. */
-  TimeNumbers(boolean isState) {
+  @SuppressWarnings("serial") // Mappers are never serialized.
+  private final UnaryOperator<String> ambiguityReporter;
+
+  /**
+   * @param isState state has only ever held milliseconds for the {@link #MILLISECOND_TYPES}
+   * @param ambiguityReporter gets each error, and returns it
+   */
+  public TimeNumbers(boolean isState, UnaryOperator<String> ambiguityReporter) {
     this.isState = isState;
+    this.ambiguityReporter = ambiguityReporter;
   }
 
   /** Returns whether the current token of {@code parser} is a number, in quotes or not. */
-  static boolean hasNumber(JsonParser parser) {
+  public static boolean hasNumber(JsonParser parser) {
     return parser.currentToken().isNumeric()
         || (parser.hasToken(JsonToken.VALUE_STRING)
             && NUMBER.matcher(parser.getString()).matches());
@@ -82,7 +89,7 @@ final class TimeNumbers extends ValueDeserializerModifier {
         : deserializer;
   }
 
-  private static final class Deserializer extends DelegatingDeserializer {
+  private final class Deserializer extends DelegatingDeserializer {
     private final JsonFormat.Value format;
     private final @Nullable NumericTime declaration;
 
@@ -120,10 +127,9 @@ final class TimeNumbers extends ValueDeserializerModifier {
       if (unit == null || Math.abs(number.scale()) > Byte.MAX_VALUE) {
         return context.reportInputMismatch(
             this,
-            CodecScope.getCurrent()
-                .reportAmbiguity(
-                    "the unit of the number for a %s is ambiguous; declare it with @NumericTime, or use ISO-8601"
-                        .formatted(handledType().getSimpleName())));
+            ambiguityReporter.apply(
+                "the unit of the number for a %s is ambiguous; declare it with @NumericTime, or use ISO-8601"
+                    .formatted(handledType().getSimpleName())));
       }
       BigDecimal seconds =
           number.multiply(BigDecimal.valueOf(unit.getDuration().toNanos(), NANOSECOND_DIGITS));
