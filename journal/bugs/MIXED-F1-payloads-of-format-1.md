@@ -34,7 +34,7 @@ fields for another. The stored bytes cannot tell which meaning the running class
 
 The failed attempt guessed from the writer's format. Now the developer says it, with `@LegacyJson`, and `JsonReading.decodeLegacy` pauses the key
 if unmarked JSON gives other fields through the setters. The mark is beside each payload, never in it: a trigger's tag, a bit of a timer's
-stored due time, a journaled call's state, and a prefix of the state's row that `unpackValue` removes.
+stored due time, a journaled call's state, a flag of an emit or message, and a prefix of the state's row that `unpackValue` removes.
 
 | rejected without building | why |
 | --- | --- |
