@@ -3,9 +3,10 @@
 **Problem.** The codecs bind fields. A Kotlin `object` came back as a copy (V1), an absent property with a default became 0 (V2), Jackson 2's
 `@JsonNaming` was ignored, so data became 0 (V3), and milliseconds became the year 58467 (V4). Common spellings became dead letters (V5).
 
-**Method.** `experiments/value-classes` compiles classes with the real tools, and decodes, writes and rereads a value of each. This code also read 229 values that
-`57d229ee` had stored for them. Singletons now come back as themselves, five classes can no longer be declared as messages, and one Kotlin value that the old
-codec had left null against its type is undecodable. The rest read as before. A first run of that comparison was empty, because its driver had not compiled.
+**Method.** `experiments/value-classes` compiles classes with the real tools, and decodes, writes and rereads a value of each. This code also read 233 values that
+`57d229ee` had stored for them. Singletons now come back as themselves, five classes can no longer be declared as messages, and the rest read as before.
+A first run of that comparison was empty, because its driver had not compiled. The real one showed that the old codec wrote the mangled getter names of
+Kotlin's value classes, such as `price-leYia-g`, so those are now read as spellings.
 
 | decision | rejected | why |
 | --- | --- | --- |

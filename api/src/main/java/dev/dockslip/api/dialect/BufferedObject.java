@@ -8,6 +8,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.util.TokenBuffer;
 
@@ -17,6 +18,8 @@ final class BufferedObject {
 
   /** The first token of each property's value. */
   private final Map<String, JsonToken> valuesByName = new HashMap<>();
+
+  private @Nullable JsonNode tree;
 
   private BufferedObject(TokenBuffer tokens, DeserializationContext context) {
     this.tokens = tokens;
@@ -66,6 +69,13 @@ final class BufferedObject {
 
   Set<String> getNames() {
     return valuesByName.keySet();
+  }
+
+  boolean hasEqualValues(String firstName, String secondName, DeserializationContext context) {
+    if (tree == null) {
+      tree = context.readTree(createParser(context));
+    }
+    return tree.path(firstName).equals(tree.path(secondName));
   }
 
   boolean hasValue(JsonToken token) {

@@ -21,6 +21,7 @@ import tools.jackson.databind.deser.SettableBeanProperty;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
@@ -121,6 +122,12 @@ public final class NameSpellings extends ValueDeserializerModifier {
                 ? property.getName().replaceFirst("is_?", "")
                 : "is" + property.getName());
       }
+      // Earlier releases wrote the mangled name of a Kotlin getter.
+      for (AnnotatedMethod method : description.getClassInfo().memberMethods()) {
+        if (method.getName().matches("(?i)get\\Q" + property.getInternalName() + "\\E-.+")) {
+          spellings.add(method.getName().substring("get".length()));
+        }
+      }
       for (String spelling : spellings) {
         propertiesBySpelling
             .computeIfAbsent(normalizeName(spelling), unused -> new HashSet<>())
@@ -200,10 +207,16 @@ public final class NameSpellings extends ValueDeserializerModifier {
       absentNames.forEach(
           name -> propertiesBySpelling.putIfAbsent(normalizeName(name), Set.of(name)));
       Map<String, String> newNames = new HashMap<>();
+      Map<String, String> namesByTarget = new HashMap<>();
       for (String name : unknownNames) {
         for (String target : propertiesBySpelling.getOrDefault(normalizeName(name), Set.of())) {
-          if (absentNames.contains(target)
-              && (newNames.containsValue(target) || newNames.put(name, target) != null)) {
+          if (!absentNames.contains(target)) {
+            continue;
+          }
+          String earlierName = namesByTarget.putIfAbsent(target, name);
+          if (earlierName == null
+              ? newNames.put(name, target) != null
+              : !object.hasEqualValues(earlierName, name, context)) {
             context.reportInputMismatch(
                 this, "property \"%s\" is absent, and its other spellings are ambiguous", target);
           }

@@ -171,6 +171,7 @@ class SpellingTest {
       assertThat(decodeProperty(name, "1250").amountCents()).as(name).isEqualTo(1250);
     }
     assertThat(decodeScan("{\"amount_cents\":1,\"amountCents\":2}").amountCents()).isEqualTo(2);
+    assertThat(decodeScan("{\"amount_cents\":1,\"AmountCents\":1}").amountCents()).isEqualTo(1);
     assertThatThrownBy(() -> decodeScan("{\"amount_cents\":1,\"AmountCents\":2}"))
         .hasMessageContaining("amountCents");
   }
