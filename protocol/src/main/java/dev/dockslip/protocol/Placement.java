@@ -177,12 +177,21 @@ public record Placement(
   }
 
   /**
-   * A forced recovery or a restore of one group.
+   * A recovery or a restore of one group.
    *
    * @param id the recovery id of the group's terms from then on
-   * @param generation that of the replicas which took part
+   * @param sourceId the node whose log the group continued. It is 0 after a restore and for
+   *     earlier formats, and the other fields are then 0 too
+   * @param sourceBootId the process that was polled. No other one starts the recovery, since a
+   *     backup of the source would otherwise start it a second time
+   * @param lastIndex with {@code lastTerm}, the last entry of the source's log at the poll
    */
-  public record Recovery(int id, int generation) {}
+  public record Recovery(int id, int sourceId, long sourceBootId, long lastIndex, long lastTerm) {
+    /** Creates a recovery whose source is unknown, so that it includes no earlier entry. */
+    public Recovery(int id) {
+      this(id, 0, 0, 0, 0);
+    }
+  }
 
   /**
    * The keys whose hash is at least {@code firstHash} and below that of the next partition.
@@ -271,11 +280,12 @@ public record Placement(
 
     /** Returns this group with {@code recoveryId}, unless that is 0 or not above all listed ids. */
     public Partition withRecovery(int recoveryId) {
-      return recoveryId <= getLastRecoveryId()
-          ? this
-          : withRecoveries(
-              Stream.concat(recoveries.stream(), Stream.of(new Recovery(recoveryId, generation)))
-                  .toList());
+      return recoveryId <= getLastRecoveryId() ? this : withRecovery(new Recovery(recoveryId));
+    }
+
+    /** Returns this group with {@code recovery}, whose id is above all listed ids. */
+    public Partition withRecovery(Recovery recovery) {
+      return withRecoveries(Stream.concat(recoveries.stream(), Stream.of(recovery)).toList());
     }
 
     public Partition withRecoveries(List<Recovery> newRecoveries) {

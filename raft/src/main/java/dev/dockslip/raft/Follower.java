@@ -69,7 +69,7 @@ final class Follower implements Role {
         if (entry.index() <= log.getCommitIndex() && context.getHardState().recovering()) {
           return; // A deposed leader, which this replica cannot recognize because it lost its term.
         }
-        checkNotNewerThanRecovery(entry);
+        
         log.append(entry);
       }
     }
@@ -84,20 +84,7 @@ final class Follower implements Role {
     }
   }
 
-  /**
-   * A recovery continues after the newest log that it has polled. Local entries past that point
-   * prove that it did not poll this replica, and they may be committed.
-   */
-  private void checkNotNewerThanRecovery(Entry entry) {
-    RaftLog log = context.log;
-    if (entry.index() <= log.getLastIndex()
-        && !context.getHardState().recovering()
-        && Terms.isBeforeRecovery(log.getLastId().term(), entry.term())) {
-      throw new IllegalStateException(
-          "node %d leads a recovery that continues after index %d, but the log of node %d ends at index %d; its data is unchanged. Give it an empty data directory to discard those entries, or see 'Two histories' in docs/cluster.md"
-              .formatted(leaderId, entry.index() - 1, context.nodeId, log.getLastIndex()));
-    }
-  }
+
 
   /** Returns the part of {@code extension} for which this replica promises not to vote. */
   private long extendLease(long extension) {

@@ -43,8 +43,11 @@ final class Leader implements Role {
       context.becomeFollower(context.getTerm());
       return;
     }
+    Membership membership = context.log.getMembership();
+    // Only a group that regrows after a recovery has more learners than voters.
     boolean isFullyReplicated =
-        listInSyncVoters().size() == context.log.getMembership().voters().size();
+        listInSyncVoters().size() == membership.voters().size()
+            && membership.learners().size() <= membership.voters().size();
     replicators.forEach(
         replicator ->
             replicator.tick(/* isThrottled= */ isFullyReplicated && !isVoter(replicator)));
@@ -155,6 +158,12 @@ final class Leader implements Role {
                         >= Timeouts.PREFERRED_LEADER_DELAY)
             .toList();
     return stable.isEmpty() ? inSync : stable;
+  }
+
+  boolean hasRespondingLearner() {
+    long minContactTime = context.timer.getRunningTime() - Timeouts.DEAD_VOTER;
+    return replicators.stream()
+        .anyMatch(replicator -> !isVoter(replicator) && replicator.getContactTime() >= minContactTime);
   }
 
   boolean hasLease() {

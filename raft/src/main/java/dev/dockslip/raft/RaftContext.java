@@ -19,14 +19,12 @@ final class RaftContext {
   final RaftTransport transport;
   final RaftLog log;
   final ElectionTimer timer;
-  final NewestLogPoll newestLogPoll = new NewestLogPoll(this);
+  
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
-  List<Integer> replicaIds = List.of();
-  int replicaGeneration;
-  int lastRecoveryId;
+  
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -43,7 +41,7 @@ final class RaftContext {
     this.storage = storage;
     this.transport = transport;
     this.hardState = storage.getHardState();
-    this.log = new RaftLog(storage, this::excludeMissingMembers);
+    this.log = new RaftLog(storage);
     this.timer = new ElectionTimer(options.random(), now, nodeId == preferredLeaderId);
     this.durablePosition = storage.getWrittenPosition();
     this.role = new Follower(this);
@@ -156,29 +154,9 @@ final class RaftContext {
     isBlockingElection = isBlocking;
   }
 
-  /** Returns whether the next election is the first of a forced recovery or a restore. */
-  boolean isFirstElection() {
-    return Terms.getRecoveryId(getTerm()) > 0
-        && !hardState.recovering()
-        && Terms.isBeforeRecovery(log.getLastId().term(), getTerm());
-  }
 
-  private Membership excludeMissingMembers(Membership membership) {
-    if (!isFirstElection()) {
-      return membership;
-    }
-    boolean hasMoved = replicaGeneration > 0 && replicaGeneration >= membership.generation();
-    Predicate<Integer> isPresent =
-        id -> !hardState.lostIds().contains(id) && (!hasMoved || replicaIds.contains(id));
-    List<Integer> voters = membership.voters().stream().filter(isPresent).toList();
-    if (voters.isEmpty()
-        || (hardState.lostIds().isEmpty()
-            && membership.getMembers().stream().allMatch(isPresent))) {
-      return membership;
-    }
-    // Generation 0 accepts any placement, because the control group may have lost its newest one.
-    return new Membership(voters, membership.learners().stream().filter(isPresent).toList());
-  }
+
+
 
   /** Returns whether this replica knows a leader, and a commit in that leader's term. */
   boolean hasCurrentCommit() {
@@ -187,14 +165,10 @@ final class RaftContext {
         && log.getId(log.getCommitIndex()).term() == getTerm();
   }
 
-  /**
-   * In the first election of a recovery, a learner campaigns too, because it may hold the newest
-   * log.
-   */
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
-        && (isBlockingElection || isFirstElection() || log.getMembership().isVoter(nodeId))
-        && newestLogPoll.permitsCampaign();
+        && (isBlockingElection || log.getMembership().isVoter(nodeId))
+        && transport.permitsCampaign();
   }
 
   /** Becomes a follower in {@code term}, which is at least the current term. */
@@ -213,15 +187,8 @@ final class RaftContext {
   }
 
   void becomeCandidate(VoteKind kind) {
-    int recoveryId = Terms.getRecoveryId(getTerm());
-    if (isFirstElection() && recoveryId < lastRecoveryId) {
-      // Every replica has lost that recovery, but other groups hold ids from its ranges.
-      long nextId = Terms.advanceRecoveryId(recoveryId, Terms.getFirstTerm(lastRecoveryId));
-      becomeFollower(Terms.getFirstTerm(Math.toIntExact(nextId)));
-      return;
-    }
     if (kind != VoteKind.PRE_VOTE) {
-      saveHardState(hardState.withVote(getTerm() + 1, nodeId).withRestoreId(0));
+      saveHardState(hardState.withVote(getTerm() + 1, nodeId));
     }
     timer.restart(0);
     timer.setDeadlineExtension(getMaxTimeoutExtension());
@@ -232,10 +199,6 @@ final class RaftContext {
 
   void becomeLeader() {
     isBlockingElection = false;
-    if (log.hasFilteredMembership()) {
-      byte[] survivors = log.getMembership().encode();
-      log.append(new Entry(log.getLastIndex() + 1, getTerm(), Entry.Type.MEMBERSHIP, survivors));
-    }
     Leader leader = new Leader(this);
     role = leader;
     leader.append(Entry.Type.NO_OP, new byte[0]);

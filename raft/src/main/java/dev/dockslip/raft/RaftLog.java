@@ -10,15 +10,14 @@ final class RaftLog {
   private record PendingWrite(long position, long index) {}
 
   private final RaftStorage storage;
-  private final UnaryOperator<Membership> membershipFilter;
+  
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long commitIndex;
   private long durableIndex;
   private Membership membership;
   private long membershipIndex;
 
-  RaftLog(RaftStorage storage, UnaryOperator<Membership> membershipFilter) {
-    this.membershipFilter = membershipFilter;
+  RaftLog(RaftStorage storage) {
     this.storage = storage;
     this.durableIndex = storage.getLastIndex();
     this.membership = storage.getBaseMembership();
@@ -105,17 +104,12 @@ final class RaftLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
-  /**
-   * Returns the latest membership in the log, which takes effect before it commits. The first
-   * election of a recovery excludes lost nodes and former replicas from it.
-   */
+  /** Returns the latest membership in the log, which takes effect before it commits. */
   Membership getMembership() {
-    return membershipFilter.apply(membership);
+    return membership;
   }
 
-  boolean hasFilteredMembership() {
-    return !getMembership().equals(membership);
-  }
+
 
   boolean isMembershipCommitted() {
     return membershipIndex <= commitIndex;

@@ -58,11 +58,6 @@ public final class RaftNode {
     context.timer.advanceTo(now);
     context.setHostHealth(health);
     context.getRole().tick();
-    context.newestLogPoll.tick();
-    HardState state = context.getHardState();
-    if (!state.lostIds().isEmpty() && context.hasCurrentCommit()) {
-      context.saveHardState(state.withLostIds(List.of()));
-    }
     if (recovery != null && context.getHardState().recovering()) {
       recovery.tick();
     }
@@ -121,7 +116,7 @@ public final class RaftNode {
                   context.log.getLastId(),
                   context.getHardState().recovering()));
       case RecoveryResponse response -> {
-        context.newestLogPoll.handleResponse(senderId, response);
+        
         if (recovery != null) {
           recovery.handleResponse(senderId, response);
         }
@@ -192,23 +187,37 @@ public final class RaftNode {
     }
   }
 
+
+
+
+
   /**
-   * Sets the nodes that hold a replica as of {@code generation}. The first election of a recovery
-   * polls them too, and excludes the members of a log that they have replaced.
+   * Continues the group from this replica's log, in {@code term}, which starts a new recovery id
+   * (see {@link Terms}). This replica becomes the only voter, and the others of {@code target}
+   * learners. No other replica may do the same in that recovery.
    */
-  public void setReplicas(List<Integer> nodeIds, int generation) {
-    context.replicaIds = nodeIds;
-    context.replicaGeneration = generation;
+  public void continueAsSoleVoter(long term, List<Integer> target, int generation) {
+    context.saveHardState(new HardState(term, 0, /* recovering= */ false));
+    context.becomeFollower(term);
+    recovery = null;
+    Membership membership =
+        new Membership(
+            List.of(context.nodeId),
+            target.stream().filter(id -> id != context.nodeId).toList(),
+            generation);
+    context.log.append(
+        new Entry(context.log.getLastIndex() + 1, term, Entry.Type.MEMBERSHIP, membership.encode()));
   }
 
-  /** Sets the id of the group's last known recovery, which that of a new one must exceed. */
-  public void setLastRecoveryId(int recoveryId) {
-    context.lastRecoveryId = recoveryId;
+  /** Stops voting, and catches up with the replica that continues the group in {@code term}. */
+  public void startRecovery(long term) {
+    context.saveHardState(new HardState(term, 0, /* recovering= */ true));
+    startRecovery();
   }
 
-  /** Returns whether a recovery has begun, and this replica knows no leader of it. */
-  public boolean isAwaitingFirstElection() {
-    return context.isFirstElection() && getLeaderId() == 0;
+  /** Returns whether this replica leads, and a learner has responded recently or is new. */
+  public boolean hasRespondingLearner() {
+    return context.getRole() instanceof Leader leader && leader.hasRespondingLearner();
   }
 
   /** Sets the node that should lead whenever it can, and how much longer than usual it waits. */
@@ -290,11 +299,9 @@ public final class RaftNode {
     return recovery != null;
   }
 
-  /** Returns the voters that keep this replica from voting or campaigning, or null if none does. */
+  /** Returns the voters that keep this replica from voting, or null if none does. */
   public @Nullable BlockingVoters findBlockingVoters() {
-    return recovery != null
-        ? recovery.findBlockingVoters()
-        : context.newestLogPoll.findBlockingVoters();
+    return recovery == null ? null : recovery.findBlockingVoters();
   }
 
   /** Returns whether this replica leads and no other can have been elected. */
@@ -350,9 +357,6 @@ public final class RaftNode {
                   "nodes %d and %d both lead in term %d"
                       .formatted(context.nodeId, senderId, getTerm()));
         };
-    if (context.getHardState().restoreId() != 0) {
-      context.saveHardState(context.getHardState().withRestoreId(0));
-    }
     follower.handleAppend(senderId, append);
   }
 
@@ -370,25 +374,10 @@ public final class RaftNode {
     };
   }
 
-  /**
-   * Makes the first election after a restore use a recovery id that the candidate's log lacks. The
-   * id that the operator's clock chose can be below that of an earlier recovery.
-   */
-  private void ensureNewRecoveryId(VoteRequest request) {
-    int restoreId = context.getHardState().restoreId();
-    if (restoreId == 0 || Terms.isBeforeRecovery(request.term(), getTerm())) {
-      return;
-    }
-    if (Terms.isBeforeRecovery(request.last().term(), request.term())) {
-      context.saveHardState(context.getHardState().withRestoreId(0));
-    } else {
-      context.becomeFollower(
-          Terms.getFirstTerm(Math.toIntExact(Terms.advanceRecoveryId(restoreId, request.term()))));
-    }
-  }
+
 
   private void handleVoteRequest(int senderId, VoteRequest request) {
-    ensureNewRecoveryId(request);
+    
     boolean isPreVote = request.kind() == VoteKind.PRE_VOTE;
     int votedFor = context.getHardState().votedFor();
     boolean isVoteAvailable =

@@ -40,4 +40,9 @@ public interface RaftTransport {
   default boolean requestLeaseExtension() {
     return false;
   }
+
+  /** Returns false while the host doubts that the log has every entry that it ever held. */
+  default boolean permitsCampaign() {
+    return true;
+  }
 }

@@ -32,8 +32,5 @@ public final class Terms {
     return Math.max(candidateId, minId + Math.floorMod(candidateId - minId, RECOVERY_ID_STEP));
   }
 
-  /** Returns whether {@code term} has a lower recovery id than {@code currentTerm}. */
-  public static boolean isBeforeRecovery(long term, long currentTerm) {
-    return getRecoveryId(term) < getRecoveryId(currentTerm);
-  }
+
 }

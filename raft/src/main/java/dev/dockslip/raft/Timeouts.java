@@ -49,8 +49,7 @@ public final class Timeouts {
   /** A leaving voter that is silent for this long can be removed before its replacement votes. */
   static final long DEAD_VOTER = 3_000 * MILLISECOND;
 
-  /** The first election of a recovery waits this long for nodes that know of later replicas. */
-  static final long RECOVERY_DELAY = 3_000 * MILLISECOND;
+
 
   private Timeouts() {}
 }

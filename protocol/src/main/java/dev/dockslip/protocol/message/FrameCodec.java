@@ -38,7 +38,7 @@ public final class FrameCodec {
             ResponseFormats.ALL,
             JournalFormats.ALL,
             ControlFormats.ALL,
-            OperatorFormats.ALL,
+            OperatorFormats.ALL, RecoveryFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

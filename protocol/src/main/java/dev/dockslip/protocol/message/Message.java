@@ -1,4 +1,4 @@
 package dev.dockslip.protocol.message;
 
 /** What a {@link Frame} carries. */
-public sealed interface Message permits Request, Response, PermitMessage {}
+public sealed interface Message permits Request, Response, PermitMessage, RecoveryMessage {}

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
-  /** The first format version that stores a timeline id. */
+  /** The first format version that stores a timeline id, and the source of each recovery. */
   private static final int TIMELINE_FORMAT_VERSION = 4;
 
   private PlacementFormat() {}
@@ -44,7 +44,7 @@ public final class PlacementFormat {
     ByteReader reader = new ByteReader(bytes);
     Placement placement = readPlacement(reader);
     return reader.hasRemaining()
-        ? placement.mapGroups(group -> readRecoveries(group, reader))
+        ? placement.mapGroups(group -> readRecoveries(group, formatVersion, reader))
         : placement;
   }
 
@@ -115,13 +115,20 @@ public final class PlacementFormat {
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {
-    writer.writeVarint(recovery.id()).writeVarint(recovery.generation());
+    writer.writeVarint(recovery.id()).writeVarint(recovery.sourceId()).writeLong(recovery.sourceBootId()).writeVarint(recovery.lastIndex()).writeVarint(recovery.lastTerm());
   }
 
-  private static Placement.Partition readRecoveries(Placement.Partition group, ByteReader reader) {
-    return group.withRecoveries(
-        reader.readList(
-            input -> new Placement.Recovery(input.readVarintAsInt(), input.readVarintAsInt())));
+  private static Placement.Partition readRecoveries(Placement.Partition group, int formatVersion, ByteReader reader) {
+    return group.withRecoveries(reader.readList(input -> readRecovery(formatVersion, input)));
+  }
+
+  private static Placement.Recovery readRecovery(int formatVersion, ByteReader reader) {
+    int id = reader.readVarintAsInt();
+    if (formatVersion < TIMELINE_FORMAT_VERSION) {
+      reader.readVarint(); // The generation of the replicas.
+      return new Placement.Recovery(id);
+    }
+    return new Placement.Recovery(id, reader.readVarintAsInt(), reader.readLong(), reader.readVarint(), reader.readVarint());
   }
 
   private static void writePartition(Placement.Partition partition, ByteWriter writer) {

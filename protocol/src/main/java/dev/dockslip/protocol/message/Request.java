@@ -378,6 +378,18 @@ public sealed interface Request extends Message {
    */
   record EnableCalls(int partition) implements ToPartition {}
 
+  /**
+   * Polls all members and the archive, and plans the recovery of the groups that cannot elect a
+   * leader. Answered by {@link Response.RecoveryPlan}.
+   *
+   * @param lostNodeIds the members that need not respond
+   * @param sourceNodeId a node whose diverged copies replace the running history, or 0
+   * @param ignoresArchive whether to continue if the archive is newer or unreachable
+   * @param wallClockMillis the operator's clock
+   * @param planId applies the plan if it has this id. No plan has id 0
+   */
+  record Recover(List<Integer> lostNodeIds, int sourceNodeId, boolean ignoresArchive, long wallClockMillis, long planId) implements Request {}
+
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}
 

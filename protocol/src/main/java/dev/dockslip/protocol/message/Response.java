@@ -325,4 +325,47 @@ public sealed interface Response extends Message {
 
   /** A key's recent rate of handler runs, estimated from a sample. */
   record HotKey(String keyType, String key, long runsPerSecond) {}
+
+  /**
+   * What a recovery does.
+   *
+   * @param id changes with the timeline, and with each source and its last change
+   * @param partitions those that cannot elect a leader, or that continue from a diverged copy
+   * @param refoundsControlGroup false if there is nothing to recover
+   * @param clockErrors the nodes whose clocks disagree with the operator's
+   * @param waitingPartitions those that took no input at the poll
+   * @param refusals why the plan cannot be applied
+   */
+  record RecoveryPlan(
+      long id,
+      boolean applied,
+      List<PartitionRecovery> partitions,
+      boolean refoundsControlGroup,
+      List<Integer> silentNodeIds,
+      List<ClockError> clockErrors,
+      List<Integer> waitingPartitions,
+      List<String> refusals)
+      implements Response {}
+
+  /**
+   * One partition of a {@link RecoveryPlan}. Times are epoch milliseconds.
+   *
+   * @param sourceNodeId the node whose copy continues, or 0 if no node has one
+   * @param lastIndex that of the source's last change
+   * @param lastEntryTime that of the source's last change. Later events are lost
+   * @param newerArchiveTime that of the archive's last entry if the source lacks it, or else 0
+   * @param lostNodeIds the replicas that are silent or empty
+   * @param divergedNodeIds the nodes that keep a copy with changes that the source may lack
+   */
+  record PartitionRecovery(
+      int partition,
+      int sourceNodeId,
+      long lastIndex,
+      long lastEntryTime,
+      long newerArchiveTime,
+      List<Integer> lostNodeIds,
+      List<Integer> divergedNodeIds) {}
+
+  /** By how much a node's clock is ahead of the operator's. */
+  record ClockError(int nodeId, long offsetMillis) {}
 }
