@@ -5,17 +5,23 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
 public final class ClusterAdmin {
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a node may wait for the archive and for silent members. */
+  private static final Duration RECOVERY_POLL_TIMEOUT = Duration.ofSeconds(20);
+
   private static final int RETRY_INTERVAL_TICKS = 4;
 
   private final Router router;
@@ -120,6 +126,50 @@ public final class ClusterAdmin {
                   });
             });
     return answer.thenAccept(done -> {});
+  }
+
+  /**
+   * Has a node poll all members and the archive, and plan the recovery from a lost majority. It
+   * applies the plan only if that has {@code planId}, which an earlier call has returned, and has
+   * no refusals. So a repeated or delayed request applies no other plan, and 0 changes nothing.
+   */
+  public CompletableFuture<Response.RecoveryPlan> recover(RecoveryOptions options, long planId) {
+    return loop.startOperation(
+        result -> {
+          AtomicReference<NodeLink> coordinator = new AtomicReference<>();
+          Duration timeout = router.getRequestTimeout().plus(RECOVERY_POLL_TIMEOUT);
+          loop.schedule(
+              timeout.toNanos(),
+              () ->
+                  result.completeExceptionally(
+                      new DockslipException(
+                          DockslipException.Reason.TIMEOUT,
+                          "no node has answered with a recovery plan within "
+                              + timeout.toMillis()
+                              + " ms")));
+          repeatUntilDone(
+              result,
+              () -> {
+                NodeLink previous = coordinator.get();
+                List<NodeLink> links = router.getReadyLinks();
+                if (links.isEmpty() || (previous != null && previous.isReady())) {
+                  return;
+                }
+                coordinator.set(links.get(0));
+                links
+                    .get(0)
+                    .send(
+                        options.createRequest(planId),
+                        response -> {
+                          if (response instanceof Response.RecoveryPlan plan) {
+                            result.complete(plan);
+                          } else {
+                            result.completeExceptionally(
+                                DockslipException.fromResponse("the recovery", response));
+                          }
+                        });
+              });
+        });
   }
 
   private void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {

@@ -3,6 +3,7 @@ package dev.dockslip.engine;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -25,6 +26,7 @@ final class ClientConnections implements ConnectionListener {
   private final Application application;
   private final LocalPartitions partitions;
   private final ControlPlane controlPlane;
+  private final RecoveryCoordinator recovery;
   private final Previews previews;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
@@ -33,11 +35,13 @@ final class ClientConnections implements ConnectionListener {
       Application application,
       LocalPartitions partitions,
       ControlPlane controlPlane,
+      RecoveryCoordinator recovery,
       Previews previews) {
     this.nodeId = nodeId;
     this.application = application;
     this.partitions = partitions;
     this.controlPlane = controlPlane;
+    this.recovery = recovery;
     this.previews = previews;
   }
 
@@ -80,6 +84,7 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);
+        case Request.Recover command -> recovery.handleRequest(command, caller::respond);
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(

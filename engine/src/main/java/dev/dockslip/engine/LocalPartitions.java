@@ -44,6 +44,10 @@ final class LocalPartitions {
     partitions.put(id, partition);
   }
 
+  void removePartition(int id) {
+    partitions.remove(id);
+  }
+
   @Nullable Partition findPartition(int id) {
     return partitions.get(id);
   }

@@ -12,6 +12,7 @@ import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.engine.replication.HostListener;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
@@ -47,6 +48,7 @@ public final class Node {
   private final NodeEnvironment environment;
   private final ReplicationHost replication;
   private final ControlPlane controlPlane;
+  private final RecoveryCoordinator recovery;
   private final CallScheduler callScheduler;
   private final Previews previews;
   private final LocalPartitions partitions;
@@ -118,11 +120,14 @@ public final class Node {
             metrics,
             settings.maxBufferBytes());
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
+    recovery = new RecoveryCoordinator(replication, environment);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
-    clients = new ClientConnections(nodeId, application, partitions, controlPlane, previews);
+    clients =
+        new ClientConnections(nodeId, application, partitions, controlPlane, recovery, previews);
     peers =
-        new PeerMessages(replication, partitions, controlPlane, callScheduler, shortages, shutdown);
+        new PeerMessages(
+            replication, partitions, controlPlane, recovery, callScheduler, shortages, shutdown);
     checkpointExecutor =
         new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
@@ -230,6 +235,11 @@ public final class Node {
       Partition partition = new Partition(group, replica, createServices());
       partitions.addPartition(group, partition);
       return partition;
+    }
+
+    @Override
+    public void onReplicaClosed(int group) {
+      partitions.removePartition(group);
     }
 
     @Override

@@ -6,10 +6,12 @@ import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.PermitMessage;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 
@@ -18,6 +20,7 @@ record PeerMessages(
     ReplicationHost replication,
     LocalPartitions partitions,
     ControlPlane controlPlane,
+    RecoveryCoordinator recovery,
     CallScheduler callScheduler,
     ShortageReports shortages,
     GracefulShutdown shutdown) {
@@ -33,6 +36,8 @@ record PeerMessages(
       shutdown.onReport(peerId);
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
+    } else if (frame.message() instanceof RecoveryMessage message) {
+      recovery.handleMessage(peerId, message);
     } else if (frame.message() instanceof Response.NodeStatus report) {
       controlPlane.handleReport(peerId, report);
     } else if (frame.message() instanceof Response.DiskUsage usage) {

@@ -180,8 +180,8 @@ public record Placement(
    * A recovery or a restore of one group.
    *
    * @param id the recovery id of the group's terms from then on
-   * @param sourceId the node whose log the group continued. It is 0 after a restore and for
-   *     earlier formats, and the other fields are then 0 too
+   * @param sourceId the node whose log the group continued. It is 0 after a restore and for earlier
+   *     formats, and the other fields are then 0 too
    * @param sourceBootId the process that was polled. No other one starts the recovery, since a
    *     backup of the source would otherwise start it a second time
    * @param lastIndex with {@code lastTerm}, the last entry of the source's log at the poll

@@ -10,5 +10,5 @@ public record BlockingVoters(Reason reason, List<Integer> nodeIds) {
     NO_RESPONSE,
     /** They are recovering, and form a quorum. */
     RECOVERING
-}
+  }
 }

@@ -69,7 +69,7 @@ final class Follower implements Role {
         if (entry.index() <= log.getCommitIndex() && context.getHardState().recovering()) {
           return; // A deposed leader, which this replica cannot recognize because it lost its term.
         }
-        
+
         log.append(entry);
       }
     }
@@ -83,8 +83,6 @@ final class Follower implements Role {
       acknowledge();
     }
   }
-
-
 
   /** Returns the part of {@code extension} for which this replica promises not to vote. */
   private long extendLease(long extension) {

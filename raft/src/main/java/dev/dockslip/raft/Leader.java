@@ -163,7 +163,8 @@ final class Leader implements Role {
   boolean hasRespondingLearner() {
     long minContactTime = context.timer.getRunningTime() - Timeouts.DEAD_VOTER;
     return replicators.stream()
-        .anyMatch(replicator -> !isVoter(replicator) && replicator.getContactTime() >= minContactTime);
+        .anyMatch(
+            replicator -> !isVoter(replicator) && replicator.getContactTime() >= minContactTime);
   }
 
   boolean hasLease() {

@@ -2,8 +2,6 @@ package dev.dockslip.raft;
 
 import dev.dockslip.raft.Message.VoteKind;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a replica keeps across roles, and the transitions between roles. */
@@ -19,12 +17,11 @@ final class RaftContext {
   final RaftTransport transport;
   final RaftLog log;
   final ElectionTimer timer;
-  
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
-  
+
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -153,10 +150,6 @@ final class RaftContext {
   void setBlockingElection(boolean isBlocking) {
     isBlockingElection = isBlocking;
   }
-
-
-
-
 
   /** Returns whether this replica knows a leader, and a commit in that leader's term. */
   boolean hasCurrentCommit() {

@@ -2,7 +2,6 @@ package dev.dockslip.raft;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** A replica's log, with its commit index, durable index and current membership. */
 final class RaftLog {
@@ -10,7 +9,7 @@ final class RaftLog {
   private record PendingWrite(long position, long index) {}
 
   private final RaftStorage storage;
-  
+
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private long commitIndex;
   private long durableIndex;
@@ -108,8 +107,6 @@ final class RaftLog {
   Membership getMembership() {
     return membership;
   }
-
-
 
   boolean isMembershipCommitted() {
     return membershipIndex <= commitIndex;

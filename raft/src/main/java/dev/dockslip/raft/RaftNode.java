@@ -116,7 +116,6 @@ public final class RaftNode {
                   context.log.getLastId(),
                   context.getHardState().recovering()));
       case RecoveryResponse response -> {
-        
         if (recovery != null) {
           recovery.handleResponse(senderId, response);
         }
@@ -187,10 +186,6 @@ public final class RaftNode {
     }
   }
 
-
-
-
-
   /**
    * Continues the group from this replica's log, in {@code term}, which starts a new recovery id
    * (see {@link Terms}). This replica becomes the only voter, and the others of {@code target}
@@ -206,7 +201,8 @@ public final class RaftNode {
             target.stream().filter(id -> id != context.nodeId).toList(),
             generation);
     context.log.append(
-        new Entry(context.log.getLastIndex() + 1, term, Entry.Type.MEMBERSHIP, membership.encode()));
+        new Entry(
+            context.log.getLastIndex() + 1, term, Entry.Type.MEMBERSHIP, membership.encode()));
   }
 
   /** Stops voting, and catches up with the replica that continues the group in {@code term}. */
@@ -374,10 +370,8 @@ public final class RaftNode {
     };
   }
 
-
-
   private void handleVoteRequest(int senderId, VoteRequest request) {
-    
+
     boolean isPreVote = request.kind() == VoteKind.PRE_VOTE;
     int votedFor = context.getHardState().votedFor();
     boolean isVoteAvailable =

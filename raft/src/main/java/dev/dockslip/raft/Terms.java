@@ -31,6 +31,4 @@ public final class Terms {
     long minId = getRecoveryId(lastTerm) + 1L;
     return Math.max(candidateId, minId + Math.floorMod(candidateId - minId, RECOVERY_ID_STEP));
   }
-
-
 }

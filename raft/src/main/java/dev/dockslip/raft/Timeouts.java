@@ -49,7 +49,5 @@ public final class Timeouts {
   /** A leaving voter that is silent for this long can be removed before its replacement votes. */
   static final long DEAD_VOTER = 3_000 * MILLISECOND;
 
-
-
   private Timeouts() {}
 }

@@ -1,6 +1,5 @@
 package dev.dockslip.server;
 
-import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -57,17 +55,17 @@ final class DataDirectory {
     updateLog(log -> LogTrust.bootstrap(log, configuration.nodeId(), configuration.placement()));
   }
 
-  /** Lets the replicas in the log vote, although its files may be old copies. */
-  void trustLog() throws IOException {
+  /** Marks the log as a copy, whose replicas do not vote. */
+  void markRestored() throws IOException {
     updateLog(
         log -> {
           if (log.getCondition() == LogStore.Condition.EMPTY
               || log.getCondition() == LogStore.Condition.CORRUPT) {
             throw new ConfigurationException(
-                "cannot trust %s: its log is %s".formatted(path, log.getCondition()));
+                "cannot mark %s as restored: its log is %s".formatted(path, log.getCondition()));
           }
-          LogTrust.trustStore(
-              log, configuration.nodeId(), configuration.placement(), Instant.now());
+          LogTrust.markRestored(
+              log, configuration.nodeId(), configuration.placement().clusterId(), Instant.now());
           try {
             // The log does not detect every restore.
             prepareCopiedStore(log);
@@ -75,25 +73,6 @@ final class DataDirectory {
             throw new UncheckedIOException(exception);
           }
         });
-  }
-
-  ForcedRecovery.Result forceRecover(Set<Integer> lostIds) throws IOException {
-    if (!Files.exists(path.resolve("log"))) {
-      throw new ConfigurationException("cannot recover from %s: it holds no log".formatted(path));
-    }
-    List<ForcedRecovery.Result> results = new ArrayList<>();
-    updateLog(
-        log -> {
-          checkOrRecordPlacement(log);
-          try (RocksDbStateStore stateStore = openRocksDb()) {
-            results.add(
-                ForcedRecovery.recoverGroups(
-                    log, stateStore, configuration.nodeId(), lostIds, Instant.now()));
-          } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-          }
-        });
-    return results.getFirst();
   }
 
   /** Opens the log, applies {@code update} durably and closes it, all on the calling thread. */
@@ -188,12 +167,6 @@ final class DataDirectory {
                 .formatted(setting, path, storedSetting));
       }
     }
-  }
-
-  private RocksDbStateStore openRocksDb() throws IOException {
-    StoreRepair.repairManifest(path.resolve("state"));
-    return RocksDbStateStore.open(
-        path.resolve("state"), configuration.stateSettings(), getHashSeed());
   }
 
   private long getHashSeed() throws IOException {

@@ -8,7 +8,6 @@ import dev.dockslip.engine.GracefulShutdown;
 import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.call.ServiceBindings;
-import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
@@ -33,7 +32,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -114,23 +112,13 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   /**
-   * Lets a stopped node vote with a copied data directory. What was written after the copy can be
-   * lost, so its partitions continue with new id ranges, and make no calls until {@code
-   * Admin.enableCalls}.
+   * Marks the data directory of a stopped node as a copy, after a restore that leaves no trace in
+   * it. Its replicas then vote only after they have caught up, or after a recovery.
    *
    * @throws ConfigurationException if the directory's log is empty or corrupt
    */
-  public static void trustDataDirectory(ServerConfiguration configuration) throws IOException {
-    new DataDirectory(configuration).trustLog();
-  }
-
-  /**
-   * Restarts, from the replicas of a stopped node, the partitions whose majority is among {@code
-   * lostIds}. What only those nodes held is lost, and they must never start with their old data.
-   */
-  public static ForcedRecovery.Result forceRecover(
-      ServerConfiguration configuration, Set<Integer> lostIds) throws IOException {
-    return new DataDirectory(configuration).forceRecover(lostIds);
+  public static void markRestored(ServerConfiguration configuration) throws IOException {
+    new DataDirectory(configuration).markRestored();
   }
 
   /**

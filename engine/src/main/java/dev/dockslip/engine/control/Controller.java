@@ -165,7 +165,7 @@ final class Controller {
     if (!draft.hasChanges()) {
       raiseFormatVersion(placement, draft, minTimeNanos);
     }
-    if (!draft.hasChanges()) {
+    if (!draft.hasChanges() && placement.timelineId() == Placement.FOUNDING_TIMELINE_ID) {
       recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
@@ -236,7 +236,7 @@ final class Controller {
     }
   }
 
-  /** Precedes every move of a recovered group, so that each move shows which history it follows. */
+  /** Lists the recoveries of earlier formats, which only the terms of their groups show. */
   private void recordRecoveries(Placement placement, PlacementDraft draft, long minTimeNanos) {
     for (Placement.Partition group : placement.listGroups()) {
       ReportTable.GroupReport report = reports.findGroupReport(group.id(), minTimeNanos);

@@ -5,6 +5,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
+import org.jspecify.annotations.Nullable;
 
 /** The counters of a partition. Every log entry stores them. */
 public final class PartitionHeader {
@@ -105,9 +106,13 @@ public final class PartitionHeader {
     return lastInvocationId - skippedInvocationIdCount;
   }
 
-  static PartitionHeader load(RowReader rows) {
+  public static PartitionHeader load(RowReader rows) {
+    return decode(rows.get(ROW_KEY));
+  }
+
+  /** Decodes the header's row, which is null before the partition's first command. */
+  public static PartitionHeader decode(byte @Nullable [] value) {
     PartitionHeader header = new PartitionHeader();
-    byte[] value = rows.get(ROW_KEY);
     if (value != null) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
@@ -161,5 +166,9 @@ public final class PartitionHeader {
             .writeBoolean(requiresCheckedResume)
             .writeBoolean(hasBlockedTimerIndex)
             .toByteArray());
+  }
+
+  public static byte[] getRowKey() {
+    return ROW_KEY.clone();
   }
 }

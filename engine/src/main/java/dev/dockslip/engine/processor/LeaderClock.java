@@ -233,7 +233,7 @@ public final class LeaderClock {
   }
 
   private boolean isConfirmed(ClockBounds bounds) {
-    return !bounds.isUnconfirmed() || !header.areCallsSuspended;
+    return true;
   }
 
   /** An unconfirmed clock may have advanced the partition's time far beyond the timer clock. */

@@ -6,13 +6,8 @@ package dev.dockslip.engine.replication;
  *
  * @param earliestOffsetNanos a majority of the clocks shows this time or a later one
  * @param latestOffsetNanos a majority of the clocks shows this time or an earlier one
- * @param isUnconfirmed whether they come from the only voter of a group that should have several
  */
-public record ClockBounds(long earliestOffsetNanos, long latestOffsetNanos, boolean isUnconfirmed) {
-  public ClockBounds(long earliestOffsetNanos, long latestOffsetNanos) {
-    this(earliestOffsetNanos, latestOffsetNanos, /* isUnconfirmed= */ false);
-  }
-
+public record ClockBounds(long earliestOffsetNanos, long latestOffsetNanos) {
   /** Returns the lower bound in epoch milliseconds, at monotonic time {@code nanoTime}. */
   public long getEarliestMillis(long nanoTime) {
     return Math.floorDiv(nanoTime + earliestOffsetNanos, 1_000_000);

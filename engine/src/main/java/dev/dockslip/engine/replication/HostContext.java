@@ -38,6 +38,7 @@ final class HostContext {
   final ExtendedLeaseMarker extendedLeaseMarker;
   final QueueingLimit queueingLimit = new QueueingLimit();
   final ClockEstimator clockEstimator = new ClockEstimator();
+  final SurvivorClock survivorClock;
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, RetainedCopy> retainedCopies = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();
@@ -97,6 +98,7 @@ final class HostContext {
     this.connections = new PeerConnections(loop, environment.network(), acceptor);
     this.proposals = new ProposalBatcher(loop);
     this.metadata = new NodeMetadata(logStore);
+    this.survivorClock = new SurvivorClock(loop::getNanoTime, environment.wallClockNanos());
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
     extendedLeaseMarker = new ExtendedLeaseMarker(logStore, metadata);
@@ -134,10 +136,13 @@ final class HostContext {
       connection.send(PeerMessage.encodeFrame(new PlacementUpdate(placement)));
       throw new MalformedDataException(error);
     }
+    if (offered.timelineId() < placement.timelineId()) {
+      connection.send(PeerMessage.encodeFrame(new PlacementUpdate(placement)));
+    }
     offerPlacement(offered);
   }
 
-  /** Adopts and stores {@code offered} unless it is outdated. See {@link HistoryGuard}. */
+  /** Adopts and stores {@code offered} unless it is outdated. */
   void offerPlacement(Placement offered) {
     if (!offered.clusterId().equals(placement.clusterId())) {
       throw new MalformedDataException(
@@ -148,15 +153,10 @@ final class HostContext {
       FoundingQuorum.checkSettings(nodeId, foundingQuorum.proposal, offered);
       adoptProposal(foundingQuorum);
     }
-    // Each founder has its own version 1.
-    if (offered.version() > placement.version()
-        || (offered.version() == placement.version()
-            && offered.version() > 1
-            && !offered.equals(placement))) {
+    if (isSuccessor(offered)) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
       Placement previous = placement;
-      placement =
-          new HistoryGuard(nodeId, logStore, metadata).reconcilePlacement(previous, offered);
+      placement = PlacementMerger.mergePlacements(previous, offered);
       metadata.putPlacement(placement);
       reportedMembers
           .keySet()
@@ -164,6 +164,24 @@ final class HostContext {
       placementChangeHandler.accept(previous);
       scheduleFlush();
     }
+  }
+
+  private boolean isSuccessor(Placement offered) {
+    if (offered.timelineId() == placement.timelineId()) {
+      // Each founder has its own version 1.
+      return offered.version() > placement.version()
+          || (offered.version() == placement.version()
+              && offered.version() > 1
+              && !offered.equals(placement));
+    }
+    if (Placement.getRecoveryId(offered.timelineId())
+        == Placement.getRecoveryId(placement.timelineId())) {
+      // Their logs have the same terms, so Raft could not tell them apart.
+      throw new IllegalStateException(
+          "node %d is in timeline %016x and a peer in timeline %016x, which two recoveries or restores started in the same second; its data is unchanged. Start the nodes of one timeline with empty data directories"
+              .formatted(nodeId, placement.timelineId(), offered.timelineId()));
+    }
+    return offered.timelineId() > placement.timelineId();
   }
 
   /** Takes the founding placement of a node that does not use it yet either. */

@@ -8,6 +8,11 @@ public interface HostListener {
   /** Creates the state machine of a new local replica of {@code group}. */
   ReplicaListener createStateMachine(int group, Replica replica);
 
+  /**
+   * Reports that the replica of {@code group} was closed, also if the placement still assigns it.
+   */
+  default void onReplicaClosed(int group) {}
+
   /** Reports a new placement, before the replicas that it adds are created. */
   void onPlacementChanged(Placement placement);
 

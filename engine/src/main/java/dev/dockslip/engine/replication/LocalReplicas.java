@@ -3,25 +3,27 @@ package dev.dockslip.engine.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.raft.HardState;
+import dev.dockslip.protocol.message.RecoveryMessage;
+import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.PartitionLog;
-import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.StateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Creates and deletes this node's replicas, as the placement assigns them.
+ * Creates and deletes this node's replicas, as the placement assigns them, and makes each follow
+ * the last recovery of its group.
  *
  * <p>A deleted replica is marked as recovering, and so is every replica that is created later. If
- * the node gets the same group again, it therefore votes only after it has caught up, whatever an
- * interrupted deletion has left of the log and the rows.
+ * the node gets the same group again, it therefore votes only after it has caught up.
  */
 final class LocalReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
@@ -35,6 +37,9 @@ final class LocalReplicas {
   /** The groups whose rows are being opened, each with the identity of that attempt. */
   private final Map<Integer, Object> openings = new HashMap<>();
 
+  /** For each group, the id of the last recovery that this process has started as its source. */
+  private final Map<Integer, Integer> startedRecoveryIds = new HashMap<>();
+
   LocalReplicas(HostContext host, HostListener listener) {
     this.host = host;
     this.listener = listener;
@@ -45,14 +50,17 @@ final class LocalReplicas {
     StateStore stateStore = host.environment.stateStore();
     for (Placement.Partition group : host.placement.listGroups()) {
       boolean isReplica = group.replicas().contains(host.nodeId);
-      if (host.logStore.getLog(group.id()).getLastIndex() > 0
+      if (getLog(group.id()).getLastIndex() > 0
           && (!isReplica
               || (group.joining().contains(host.nodeId)
                   && host.metadata.hasRetainedCopy(group.id())))) {
         try (PartitionStore store = stateStore.openPartition(group.id())) {
-          retainCopy(group, store.getCheckpoint(), host.metadata.getHardState(group.id()));
+          retainCopy(group.id(), readSummary(group.id(), store));
         }
       } else if (isReplica) {
+        if (host.metadata.isDeletionPending(group.id())) {
+          stateStore.deletePartition(group.id());
+        }
         createReplica(group, stateStore.openPartition(group.id()));
       } else if (group.generation() > 0) {
         deleteData(group.id());
@@ -71,14 +79,34 @@ final class LocalReplicas {
         replica.setAssignment(assignment);
       }
     }
+    applyRecoveries();
     for (Placement.Partition group : host.placement.listGroups(host.nodeId)) {
-      if (!host.replicas.containsKey(group.id()) && !openings.containsKey(group.id())) {
-        if (!host.retainedCopies.containsKey(group.id())) {
-          host.metadata.setRecovering(group.id(), true);
-        } else if (group.joining().contains(host.nodeId)) {
-          continue; // The leader would overwrite the copy.
-        }
+      if (host.replicas.containsKey(group.id()) || openings.containsKey(group.id())) {
+        continue;
+      }
+      if (!host.retainedCopies.containsKey(group.id())) {
+        host.metadata.setRecovering(group.id(), true);
         openNewReplica(group.id());
+      } else if (findOwnRecovery(group) != null) {
+        openNewReplica(group.id());
+      }
+    }
+  }
+
+  /**
+   * Lets each replica follow its group's last recovery. One that installs a snapshot does so later.
+   */
+  void applyRecoveries() {
+    for (Placement.Partition group : host.placement.listGroups(host.nodeId)) {
+      PartitionReplica replica = host.replicas.get(group.id());
+      if (replica != null && isInOtherRecovery(group) && !replica.isInstallingSnapshot()) {
+        CopySummary summary = replica.readSummary();
+        if (canOpen(group, summary)) {
+          applyRecovery(group, replica, summary);
+        } else {
+          closeReplica(group.id());
+          retainCopy(group.id(), summary);
+        }
       }
     }
   }
@@ -94,12 +122,22 @@ final class LocalReplicas {
         if (host.placement.getGroup(group).replicas().contains(host.nodeId)) {
           openNewReplica(group);
         }
-      } else if (copy.isRequiredForRecovery()) {
-        openNewReplica(group);
       } else {
         copy.pollReplicas();
       }
     }
+  }
+
+  /** Describes all data of this node, or returns null while some is opened or replaced. */
+  @Nullable List<RecoveryMessage.Copy> listCopies() {
+    if (!openings.isEmpty()
+        || host.replicas.values().stream().anyMatch(PartitionReplica::isInstallingSnapshot)) {
+      return null;
+    }
+    return Stream.concat(
+            host.replicas.values().stream().map(PartitionReplica::createCopyMessage),
+            host.retainedCopies.values().stream().map(RetainedCopy::createMessage))
+        .toList();
   }
 
   /** Returns the local groups in which this node must catch up before it votes. */
@@ -132,6 +170,13 @@ final class LocalReplicas {
   }
 
   private void createReplica(Placement.Partition group, PartitionStore store) {
+    host.metadata.putDeletionPending(group.id(), false);
+    CopySummary summary = readSummary(group.id(), store);
+    if (!canOpen(group, summary)) {
+      store.close();
+      retainCopy(group.id(), summary);
+      return;
+    }
     host.metadata.putRetainedCopy(group.id(), false);
     PartitionReplica replica =
         new PartitionReplica(
@@ -141,47 +186,128 @@ final class LocalReplicas {
             getStoreExecutor(group.id()),
             handle -> listener.createStateMachine(group.id(), handle));
     host.replicas.put(group.id(), replica);
+    if (isInOtherRecovery(group)) {
+      applyRecovery(group, replica, summary);
+    }
     replica.announceStore();
   }
 
+  /** Returns whether the term of the local replica has another recovery id than {@code group}. */
+  private boolean isInOtherRecovery(Placement.Partition group) {
+    return Terms.getRecoveryId(host.metadata.getHardState(group.id()).term())
+        != getRecoveryId(group);
+  }
+
+  private int getRecoveryId(Placement.Partition group) {
+    PartitionLog log = getLog(group.id());
+    EntryId lastEntry = new EntryId(log.getLastIndex(), log.getTerm(log.getLastIndex()));
+    return GroupHistory.addUnlistedRecovery(host.placement, group, lastEntry).getLastRecoveryId();
+  }
+
+  /** Returns whether the group's leader would replace no change and no committed entry. */
+  private boolean canOpen(Placement.Partition group, CopySummary summary) {
+    Placement.Partition history =
+        GroupHistory.addUnlistedRecovery(host.placement, group, summary.lastEntry());
+    return isSource(group, summary)
+        || (Terms.getRecoveryId(summary.lastEntry().term()) <= history.getLastRecoveryId()
+            && GroupHistory.includesEntry(history, summary.lastChange())
+            && GroupHistory.includesEntry(history, summary.lastCommitted()));
+  }
+
+  private void applyRecovery(
+      Placement.Partition group, PartitionReplica replica, CopySummary summary) {
+    int recoveryId = getRecoveryId(group);
+    if (isSource(group, summary)) {
+      LOGGER.warn(
+          "Partition {} continues from index {} on node {}",
+          group.id(),
+          summary.lastEntry().index(),
+          host.nodeId);
+      startedRecoveryIds.put(group.id(), recoveryId);
+      replica.continueAsSoleVoter(Terms.getFirstTerm(recoveryId));
+    } else {
+      replica.startRecovery(Terms.getFirstTerm(recoveryId));
+    }
+  }
+
+  /** The log may have grown since the poll, if the group has had a leader meanwhile. */
+  private boolean isSource(Placement.Partition group, CopySummary summary) {
+    Placement.Recovery recovery = findOwnRecovery(group);
+    return recovery != null
+        && summary.isComplete()
+        && Terms.getRecoveryId(summary.lastEntry().term())
+            == Terms.getRecoveryId(recovery.lastTerm())
+        && summary.lastEntry().compareTo(new EntryId(recovery.lastIndex(), recovery.lastTerm()))
+            >= 0;
+  }
+
+  /** Returns the last recovery of {@code group} if this process has yet to start it. */
+  private Placement.@Nullable Recovery findOwnRecovery(Placement.Partition group) {
+    if (group.getLastRecoveryId() <= startedRecoveryIds.getOrDefault(group.id(), 0)) {
+      return null;
+    }
+    Placement.Recovery recovery = group.recoveries().getLast();
+    return recovery.sourceId() == host.nodeId
+            && recovery.sourceBootId() == host.bootHistory.getCurrentBoot().bootId()
+        ? recovery
+        : null;
+  }
+
   private void removeReplica(Placement.Partition group) {
-    openings.remove(group.id());
-    PartitionReplica replica = host.replicas.remove(group.id());
+    boolean wasOpening = openings.remove(group.id()) != null;
+    PartitionReplica replica = host.replicas.get(group.id());
     if (replica != null) {
-      Checkpoint checkpoint = replica.findCheckpointToRetain(group);
-      HardState state = host.metadata.getHardState(group.id());
-      replica.close();
-      if (checkpoint != null) {
-        retainCopy(group, checkpoint, state);
+      // The remaining replicas may lack its entries if it has followed no leader of this recovery.
+      boolean isRetained =
+          getLog(group.id()).getLastIndex() > 0
+              && !replica.isInstallingSnapshot()
+              && (!replica.hasFollowedLeader() || isInOtherRecovery(group));
+      CopySummary summary = isRetained ? replica.readSummary() : null;
+      closeReplica(group.id());
+      if (summary != null) {
+        retainCopy(group.id(), summary);
         return;
       }
+    } else if (host.retainedCopies.containsKey(group.id())) {
+      return;
+    } else if (wasOpening && getLog(group.id()).getLastIndex() > 0) {
+      try (PartitionStore store = host.environment.stateStore().openPartition(group.id())) {
+        retainCopy(group.id(), readSummary(group.id(), store));
+      }
+      return;
     }
     LOGGER.info("Node {} deletes its replica of partition {}", host.nodeId, group.id());
     deleteData(group.id());
   }
 
-  /** The copy may vote later only if an operator's command has given it a recovery id. */
-  private void retainCopy(Placement.Partition group, Checkpoint checkpoint, HardState state) {
-    host.metadata.putHardState(
-        group.id(), state.withRecovering(state.recovering() || state.restoreId() == 0));
-    host.metadata.putRetainedCopy(group.id(), true);
-    host.retainedCopies.put(group.id(), new RetainedCopy(host, group, checkpoint));
+  private void closeReplica(int group) {
+    requireNonNull(host.replicas.remove(group)).close();
+    listener.onReplicaClosed(group);
+  }
+
+  private void retainCopy(int group, CopySummary summary) {
+    host.metadata.setRecovering(group, true);
+    host.metadata.putRetainedCopy(group, true);
+    host.retainedCopies.put(group, new RetainedCopy(host, group, summary));
   }
 
   private void deleteData(int group) {
-    PartitionLog log = host.logStore.getLog(group);
-    HardState state = host.metadata.getHardState(group);
-    if (Terms.getRecoveryId(state.term()) > 0 || !state.lostIds().isEmpty()) {
-      // The group may not know this recovery, and a later replica on this node would start it.
-      host.metadata.putHardState(group, HardState.LOST);
-    } else {
-      host.metadata.setRecovering(group, true);
-    }
+    PartitionLog log = getLog(group);
+    host.metadata.setRecovering(group, true);
+    host.metadata.putDeletionPending(group, true);
     if (log.getLastIndex() > 0) {
       log.reset(0, 0);
     }
     new RetainedJournal(host, group).clearMovedEntries();
     getStoreExecutor(group).execute(() -> host.environment.stateStore().deletePartition(group));
+  }
+
+  private CopySummary readSummary(int group, PartitionStore store) {
+    return CopySummary.readSummary(group, getLog(group), store, /* commitIndex= */ 0);
+  }
+
+  private PartitionLog getLog(int group) {
+    return host.logStore.getLog(group);
   }
 
   private Executor getStoreExecutor(int group) {

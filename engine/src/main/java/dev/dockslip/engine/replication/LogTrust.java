@@ -2,11 +2,10 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.raft.HardState;
-import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 
 /** Decides whether a node may vote with what its log holds, without recovering first. */
 public final class LogTrust {
@@ -36,72 +35,21 @@ public final class LogTrust {
   }
 
   /**
-   * Lets the replicas in a copied store vote, which is needed when a majority of a partition's
-   * replicas are copies. Nothing in a copy proves that it is the newest, so each group gets a new
-   * recovery id, as in a {@link ForcedRecovery}. The caller flushes and reopens the store.
+   * Marks the store of a stopped node as a copy, after a restore that the store cannot detect. Its
+   * replicas then vote only after they have caught up, or after a recovery. The caller flushes it.
    */
-  public static void trustStore(
-      LogStore logStore, int nodeId, Placement configuredPlacement, Instant now) {
+  public static void markRestored(LogStore logStore, int nodeId, UUID clusterId, Instant now) {
     NodeMetadata metadata = new NodeMetadata(logStore);
-    metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    metadata.claimStore(clusterId, nodeId);
     Placement placement = metadata.getPlacement(FormatVersions.MAX);
     if (placement == null) {
       throw new IllegalStateException("the log of node " + nodeId + " holds no placement");
     }
-    clearCopiedLostIds(logStore, nodeId, placement);
-    for (Placement.Partition group : listStoredGroups(logStore, nodeId, placement)) {
-      startRecoveryTerm(metadata, group.id(), /* checkpointTerm= */ 0, now);
-    }
-    adoptFiles(logStore, placement, DataLossCause.NONE, now);
-  }
-
-  /**
-   * If the log of a stopped node is a copy, stores that as a start would. What a command has
-   * written is then not taken for a part of the backup.
-   */
-  static void recordCopy(LogStore logStore, int nodeId, Placement placement, Instant now) {
-    if (logStore.getCondition() == LogStore.Condition.COPIED) {
-      NodeMetadata metadata = new NodeMetadata(logStore);
-      listStoredGroups(logStore, nodeId, placement)
-          .forEach(group -> metadata.setRecovering(group.id(), true));
-      adoptFiles(logStore, placement, DataLossCause.COPIED, now);
-    }
-  }
-
-  private static void adoptFiles(
-      LogStore logStore, Placement placement, DataLossCause cause, Instant now) {
-    NodeMetadata metadata = new NodeMetadata(logStore);
+    recordCopy(metadata, placement, nodeId);
     // A boot number above those of all lost boots outdates the positions that peers remember.
     long bootNumber = BootHistory.createBootNumber(metadata.getBootStarts(), now.toEpochMilli());
     metadata.putBootStarts(List.of(new DiskPosition(bootNumber, 0, logStore.getWrittenPosition())));
-    forgetPeerPositions(metadata, placement);
-    metadata.putLossCause(cause);
     logStore.markIntact();
-  }
-
-  /** The nodes that were lost at the time of a backup may have received newer data since. */
-  private static void clearCopiedLostIds(LogStore logStore, int nodeId, Placement placement) {
-    if (logStore.getCondition() == LogStore.Condition.COPIED) {
-      NodeMetadata metadata = new NodeMetadata(logStore);
-      for (Placement.Partition group : listStoredGroups(logStore, nodeId, placement)) {
-        HardState state = metadata.getHardState(group.id());
-        if (!state.lostIds().isEmpty()) {
-          metadata.putHardState(group.id(), state.withLostIds(List.of()));
-        }
-      }
-    }
-  }
-
-  /** Lets the replica of {@code group} vote, in the first term of a new recovery id. */
-  static void startRecoveryTerm(
-      NodeMetadata metadata, int group, long checkpointTerm, Instant now) {
-    HardState state = metadata.getHardState(group);
-    long lastTerm = Math.max(state.term(), checkpointTerm);
-    long term = RecoveryIds.createFirstTerm(lastTerm, now);
-    metadata.putHardState(
-        group,
-        new HardState(
-            term, 0, /* recovering= */ false, Terms.getRecoveryId(term), state.lostIds()));
   }
 
   /**
@@ -113,13 +61,7 @@ public final class LogTrust {
       case INTACT -> {}
       case EMPTY -> host.metadata.putLossCause(DataLossCause.EMPTY);
       case CORRUPT -> host.metadata.putLossCause(DataLossCause.CORRUPT);
-      case COPIED -> {
-        host.metadata.putLossCause(DataLossCause.COPIED);
-        clearCopiedLostIds(host.logStore, host.nodeId, host.placement);
-        listStoredGroups(host.logStore, host.nodeId, host.placement)
-            .forEach(group -> host.metadata.setRecovering(group.id(), true));
-        forgetPeerPositions(host.metadata, host.placement);
-      }
+      case COPIED -> recordCopy(host.metadata, host.placement, host.nodeId);
     }
     if (host.logStore.getCondition() != LogStore.Condition.INTACT) {
       host.bootHistory.restartAfter(DiskPosition.UNKNOWN);
@@ -127,18 +69,10 @@ public final class LogTrust {
     host.logStore.markIntact();
   }
 
-  /** Returns the groups of which the node has a replica or a {@link RetainedCopy}. */
-  private static List<Placement.Partition> listStoredGroups(
-      LogStore logStore, int nodeId, Placement placement) {
-    return placement.listGroups().stream()
-        .filter(
-            group ->
-                group.replicas().contains(nodeId) || logStore.getLog(group.id()).getLastIndex() > 0)
-        .toList();
-  }
-
-  /** A backup's peer positions can predate a loss that the peer has since recovered from. */
-  private static void forgetPeerPositions(NodeMetadata metadata, Placement placement) {
+  private static void recordCopy(NodeMetadata metadata, Placement placement, int nodeId) {
+    metadata.putLossCause(DataLossCause.COPIED);
+    placement.listGroups(nodeId).forEach(group -> metadata.setRecovering(group.id(), true));
+    // A backup's peer positions can predate a loss that the peer has since recovered from.
     placement
         .members()
         .forEach(member -> metadata.putPeerPosition(member.id(), DiskPosition.UNKNOWN));

@@ -4,7 +4,6 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
-import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
 import java.util.List;
@@ -22,7 +21,7 @@ final class NodeMetadata {
   private static final String EXTENDED_LEASE = "replication/extended-lease";
   private static final String HARD_STATE_PREFIX = "replication/partition/";
   private static final String RETAINED_COPY_PREFIX = "replication/retained-copy/";
-  private static final String RECOVERY_POINT_PREFIX = "replication/recovery-point/";
+  private static final String DELETION_PREFIX = "replication/deletion/";
   private static final String PEER_PREFIX = "replication/peer/";
 
   private final LogStore logStore;
@@ -51,13 +50,8 @@ final class NodeMetadata {
     if (stored == null) {
       return HardState.LOST;
     }
-    HardState state =
-        new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
-    return stored.hasRemaining()
-        ? state
-            .withRestoreId(stored.readVarintAsInt())
-            .withLostIds(stored.readList(ByteReader::readVarintAsInt))
-        : state;
+    // Earlier formats append two fields, which are ignored.
+    return new HardState(stored.readVarint(), stored.readVarintAsInt(), stored.readBoolean());
   }
 
   void putHardState(int partition, HardState state) {
@@ -67,9 +61,7 @@ final class NodeMetadata {
             writer
                 .writeVarint(state.term())
                 .writeVarint(state.votedFor())
-                .writeBoolean(state.recovering())
-                .writeVarint(state.restoreId())
-                .writeList(state.lostIds(), (id, output) -> output.writeVarint(id)));
+                .writeBoolean(state.recovering()));
   }
 
   void setRecovering(int partition, boolean isRecovering) {
@@ -91,8 +83,7 @@ final class NodeMetadata {
   }
 
   boolean hasExtendedLease() {
-    ByteReader stored = read(EXTENDED_LEASE);
-    return stored != null && stored.readBoolean();
+    return getFlag(EXTENDED_LEASE);
   }
 
   void putExtendedLease(boolean hasExtendedLease) {
@@ -101,31 +92,20 @@ final class NodeMetadata {
 
   /** Returns whether the log of {@code group}, unless empty, is that of a {@link RetainedCopy}. */
   boolean hasRetainedCopy(int group) {
-    ByteReader stored = read(RETAINED_COPY_PREFIX + group);
-    return stored != null && stored.readBoolean();
+    return getFlag(RETAINED_COPY_PREFIX + group);
   }
 
   void putRetainedCopy(int group, boolean isRetained) {
-    if (isRetained != hasRetainedCopy(group)) {
-      write(RETAINED_COPY_PREFIX + group, writer -> writer.writeBoolean(isRetained));
-    }
+    putFlag(RETAINED_COPY_PREFIX + group, isRetained);
   }
 
-  /** Returns the entry that precedes the first one with {@code recoveryId}, if it is stored. */
-  @Nullable EntryId findRecoveryPoint(int group, int recoveryId) {
-    ByteReader stored = read(RECOVERY_POINT_PREFIX + group + "/" + recoveryId);
-    return stored == null ? null : new EntryId(stored.readVarint(), stored.readVarint());
+  /** Returns whether the rows of {@code group} may have outlasted the deletion of its log. */
+  boolean isDeletionPending(int group) {
+    return getFlag(DELETION_PREFIX + group);
   }
 
-  /** Stores {@code point}, and returns whether it differs from the stored one. */
-  boolean putRecoveryPoint(int group, int recoveryId, EntryId point) {
-    if (point.equals(findRecoveryPoint(group, recoveryId))) {
-      return false;
-    }
-    write(
-        RECOVERY_POINT_PREFIX + group + "/" + recoveryId,
-        writer -> writer.writeVarint(point.index()).writeVarint(point.term()));
-    return true;
+  void putDeletionPending(int group, boolean isPending) {
+    putFlag(DELETION_PREFIX + group, isPending);
   }
 
   @Nullable Placement getPlacement(int maxFormatVersion) {
@@ -154,6 +134,17 @@ final class NodeMetadata {
 
   void putPeerPosition(int peerId, DiskPosition position) {
     write(PEER_PREFIX + peerId, position::write);
+  }
+
+  private boolean getFlag(String name) {
+    ByteReader stored = read(name);
+    return stored != null && stored.readBoolean();
+  }
+
+  private void putFlag(String name, boolean value) {
+    if (value != getFlag(name)) {
+      write(name, writer -> writer.writeBoolean(value));
+    }
   }
 
   private @Nullable ByteReader read(String name) {

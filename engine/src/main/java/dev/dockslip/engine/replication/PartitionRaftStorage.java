@@ -6,7 +6,6 @@ import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Membership;
 import dev.dockslip.raft.RaftStorage;
-import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import java.util.List;
@@ -74,14 +73,6 @@ final class PartitionRaftStorage implements RaftStorage {
 
   @Override
   public void append(Entry entry) {
-    int recoveryId = Terms.getRecoveryId(entry.term());
-    if (recoveryId > 0) {
-      long previousTerm = log.getTerm(entry.index() - 1);
-      if (Terms.isBeforeRecovery(previousTerm, entry.term())) {
-        host.metadata.putRecoveryPoint(
-            partition, recoveryId, new EntryId(entry.index() - 1, previousTerm));
-      }
-    }
     log.append(entry);
   }
 

@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.BlockingVoters;
 import dev.dockslip.raft.Entry;
@@ -33,7 +34,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final PartitionLog log;
   private final RetainedJournal journal;
   private final RaftNode raft;
-  private final RecoveryPointGuard recoveryPointGuard;
+
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
   private final LeaderChoice leaderChoice;
@@ -51,6 +52,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   /** The term of the last {@code onElected} that no {@code onSteppedDown} has followed, or 0. */
   private long announcedTerm;
+
+  /** Whether the listener has had clock bounds in that term, without which it does not serve. */
+  private boolean hasClockBounds;
 
   private boolean isClockUpdateDue;
   private boolean isFlushScheduled;
@@ -84,13 +88,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
     RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
-    raft.setReplicas(partition.replicas(), partition.generation());
-    raft.setLastRecoveryId(partition.getLastRecoveryId());
+
     if (host.extendedLeaseMarker.isSet()) {
       raft.assumeExtendedLease();
     }
-    this.recoveryPointGuard =
-        new RecoveryPointGuard(host, partition.id(), journal, raft, transport);
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue =
@@ -148,8 +149,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void setAssignment(Placement.Partition assignment) {
     partition = assignment;
     target = assignment.getTarget();
-    raft.setReplicas(assignment.replicas(), assignment.generation());
-    raft.setLastRecoveryId(assignment.getLastRecoveryId());
+
     leaderChoice.setAssignment(assignment);
     snapshots.retainSenders(assignment.replicas());
   }
@@ -201,7 +201,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   void handleMessage(int senderId, Message message) {
-    if (recoveryPointGuard.interceptMessage(senderId, message)) {
+    // Only the placement starts a recovery, because it tells whether this log may be replaced.
+    if (Terms.getRecoveryId(message.term()) > Terms.getRecoveryId(raft.getTerm())) {
       return;
     }
     raft.handleMessage(host.loop.getNanoTime(), senderId, message);
@@ -252,10 +253,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     raft.flush(now);
     leaderChoice.advanceTransfer(now, listener);
     announceRole();
-    if (isClockUpdateDue && announcedTerm != 0) {
+    if (isClockUpdateDue && announcedTerm != 0 && (hasClockBounds || !isAwaitingMajority())) {
       ClockBounds bounds = estimateClockBounds(now);
       if (bounds != null) {
         isClockUpdateDue = false;
+        hasClockBounds = true;
         listener.onClockUpdated(bounds);
       }
     }
@@ -296,8 +298,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   boolean canInstallSnapshot(SnapshotOffer offer) {
-    return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()))
-        && recoveryPointGuard.permitsSnapshot(offer.term());
+    return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()));
   }
 
   void onSnapshotInstalled(PartitionStore newStore) {
@@ -325,21 +326,51 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return raft.isRecovering();
   }
 
-  boolean isAwaitingFirstElection() {
-    return raft.isAwaitingFirstElection();
+  boolean isInstallingSnapshot() {
+    return snapshots.isInstalling();
   }
 
-  /**
-   * Returns the checkpoint if the replicas of {@code assignment} may lack this one's entries: it
-   * has followed no leader since it was opened, or has missed a recovery. Otherwise returns null.
-   */
-  @Nullable Checkpoint findCheckpointToRetain(Placement.Partition assignment) {
-    boolean hasMissedRecovery =
-        Terms.getRecoveryId(log.getTerm(log.getLastIndex())) < assignment.getLastRecoveryId();
-    return log.getLastIndex() > 0
-            && (raft.getCommitIndex() == openedIndex || hasMissedRecovery)
-            && !snapshots.isInstalling()
-        ? store.getCheckpoint()
+  /** Returns whether a leader has reported a commit since the store was opened. */
+  boolean hasFollowedLeader() {
+    return raft.getCommitIndex() > openedIndex;
+  }
+
+  CopySummary readSummary() {
+    return CopySummary.readSummary(partition.id(), log, store, raft.getCommitIndex());
+  }
+
+  RecoveryMessage.Copy createCopyMessage() {
+    RecoveryMessage.CopyStatus status = RecoveryMessage.CopyStatus.VOTING;
+    if (host.metadata.getHardState(partition.id()).recovering()) {
+      status = RecoveryMessage.CopyStatus.NOT_VOTING;
+    } else if (announcedTerm != 0 && hasClockBounds) {
+      status = RecoveryMessage.CopyStatus.SERVING;
+    }
+    return readSummary().createMessage(partition.id(), status, listVoters());
+  }
+
+  /** See {@link RaftNode#continueAsSoleVoter}. */
+  void continueAsSoleVoter(long term) {
+    raft.continueAsSoleVoter(term, target, partition.generation());
+    scheduleFlush();
+  }
+
+  /** See {@link RaftNode#startRecovery(long)}. */
+  void startRecovery(long term) {
+    raft.startRecovery(term);
+    scheduleFlush();
+  }
+
+  /** Returns why this replica leads a group that regrows, but takes no input, or else null. */
+  @Nullable String findRegrowthWait() {
+    if (announcedTerm == 0 || hasClockBounds || partition.id() == Placement.CONTROL_GROUP_ID) {
+      return null;
+    }
+    if (isAwaitingMajority()) {
+      return "copying to a majority of the replicas";
+    }
+    return listVoters().size() == 1 && target.size() > 1
+        ? "the sole survivor takes no input until a second clock agrees with its own; start another replica, or run 'dockslip recover' on a machine with the right time"
         : null;
   }
 
@@ -466,11 +497,15 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (bounds != null) {
       return bounds;
     }
-    bounds = host.clockEstimator.estimateBounds(voters, now);
-    return bounds != null && voters.size() == 1 && target.size() > 1
-        ? new ClockBounds(
-            bounds.earliestOffsetNanos(), bounds.latestOffsetNanos(), /* isUnconfirmed= */ true)
-        : bounds;
+    boolean isSoleSurvivor = voters.size() == 1 && target.size() > 1;
+    return isSoleSurvivor && !host.survivorClock.isConfirmed()
+        ? null
+        : host.clockEstimator.estimateBounds(voters, now);
+  }
+
+  /** After a recovery, input is acknowledged by fewer disks than usual only if no others answer. */
+  private boolean isAwaitingMajority() {
+    return 2 * listVoters().size() <= target.size() && raft.hasRespondingLearner();
   }
 
   private boolean isRunning() {
@@ -491,6 +526,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       listener.runAfterProposals(() -> onProposalsDrained(endedTerm));
     }
     announcedTerm = leadingTerm;
+    hasClockBounds = false;
     if (leadingTerm != 0) {
       LOGGER.info(
           "Node {} leads partition {} in term {}", host.nodeId, partition.id(), leadingTerm);

@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -49,7 +51,7 @@ public final class ReplicationHost {
   private static final int RECOVERY_WARNING_DELAY_TICKS = 40;
   private static final int PLACEMENT_FETCH_INTERVAL_TICKS = 4;
   private static final int RELAY_TURN_TICKS = 7;
-  private static final int PLACEMENT_EXCHANGE_INTERVAL_TICKS = 10;
+  private static final int COPY_POLL_INTERVAL_TICKS = 10;
 
   /**
    * What the host runs on.
@@ -283,6 +285,26 @@ public final class ReplicationHost {
                         || host.placement.getGroup(entry.getKey()).leaving().contains(host.nodeId));
   }
 
+  /** Answers {@code query}, or returns null while this node opens or replaces some of its data. */
+  public RecoveryMessage.@Nullable NodeState answerQuery(RecoveryMessage.Query query) {
+    List<RecoveryMessage.Copy> copies = localReplicas.listCopies();
+    return copies == null || host.placement.version() == 0
+        ? null
+        : new RecoveryMessage.NodeState(
+            query.timestamp(),
+            host.bootHistory.getCurrentBoot().bootId(),
+            host.placement.timelineId(),
+            host.placement.version(),
+            TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong()),
+            host.survivorClock.getOffsetNanos(),
+            copies);
+  }
+
+  /** See {@link SurvivorClock}. */
+  public void confirmClock(RecoveryMessage.ClockConfirmation confirmation) {
+    host.survivorClock.confirmOffset(confirmation.clockOffsetNanos());
+  }
+
   /** Describes what the local replicas wait for. Empty if all of them follow a leader. */
   public List<String> listWaitReasons() {
     return waitReasons.listReasons();
@@ -333,6 +355,12 @@ public final class ReplicationHost {
       // On every link, the new version precedes the first message in its format.
       host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
     }
+    if (host.placement.timelineId() != previous.timelineId()) {
+      LOGGER.warn(
+          "Node {} continues in timeline {}",
+          host.nodeId,
+          "%016x".formatted(host.placement.timelineId()));
+    }
     listener.onPlacementChanged(host.placement);
     localReplicas.applyPlacement(previous);
     host.updateReplicationPeers()
@@ -358,12 +386,8 @@ public final class ReplicationHost {
     if (host.placement.version() == 0 && tickCount % PLACEMENT_FETCH_INTERVAL_TICKS == 0) {
       fetchPlacement();
     }
-    if (tickCount % PLACEMENT_EXCHANGE_INTERVAL_TICKS == 0
-        && host.replicas.values().stream().anyMatch(PartitionReplica::isAwaitingFirstElection)) {
-      // Any member may know of later replicas, or be about to recover from former ones.
-      host.placement.members().forEach(member -> exchangePlacement(member.id()));
-    }
-    if (tickCount % PLACEMENT_EXCHANGE_INTERVAL_TICKS == 0) {
+    if (tickCount % COPY_POLL_INTERVAL_TICKS == 0) {
+      localReplicas.applyRecoveries();
       localReplicas.pollRetainedCopies();
     }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {

@@ -2,8 +2,6 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
-import dev.dockslip.raft.EntryId;
-import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import java.util.List;
@@ -70,27 +68,6 @@ final class RetainedJournal {
         older.close();
       }
     };
-  }
-
-  /**
-   * Returns the last entry whose recovery id is at most {@code recoveryId}, or {@link EntryId#NONE}
-   * if that is not retained.
-   */
-  EntryId findLastId(int recoveryId) {
-    EntryId lastId = EntryId.NONE;
-    long low = Math.min(getFirstIndex(), raftLog.getBaseIndex());
-    long high = raftLog.getLastIndex();
-    while (low <= high) {
-      long index = (low + high) >>> 1;
-      long term = (index >= raftLog.getBaseIndex() ? raftLog : movedLog).getTerm(index);
-      if (Terms.getRecoveryId(term) <= recoveryId) {
-        lastId = new EntryId(index, term);
-        low = index + 1;
-      } else {
-        high = index - 1;
-      }
-    }
-    return lastId;
   }
 
   /** Adds consecutive committed entries. They replace the moved entries that they do not follow. */

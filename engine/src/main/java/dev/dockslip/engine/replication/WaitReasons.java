@@ -11,11 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells an operator what the replicas of a node wait for, and what would end the wait. */
 final class WaitReasons {
-  private static final String FORCE_RECOVER_ADVICE =
-      ", or else 'dockslip force-recover' on a survivor";
-  private static final String CONTROL_GROUP_LOSS_REASON =
-      "no leader; an election needs a majority of intact replicas; if a majority has lost its data, recover the partitions first, and then see 'A control group without data' in docs/cluster.md";
-
   private final HostContext host;
   private final SeedRotation seedRotation;
 
@@ -56,14 +51,18 @@ final class WaitReasons {
     host.retainedCopies.forEach(
         (group, copy) ->
             groupsByReason.computeIfAbsent(copy.describeWait(), _ -> new ArrayList<>()).add(group));
-    groupsByReason.forEach((reason, groups) -> reasons.add(formatReason(reason, groups)));
+    groupsByReason.forEach((reason, groups) -> reasons.add(formatGroups(groups) + ": " + reason));
     return reasons;
   }
 
   private @Nullable String findReason(Placement.Partition group) {
     PartitionReplica replica = host.replicas.get(group.id());
     if (replica == null) {
-      return "opening the state store";
+      return host.retainedCopies.containsKey(group.id()) ? null : "opening the state store";
+    }
+    String regrowthWait = replica.findRegrowthWait();
+    if (regrowthWait != null) {
+      return regrowthWait;
     }
     BlockingVoters voters = replica.findBlockingVoters();
     if (voters != null && (replica.isRecovering() || replica.getLeaderId() == 0)) {
@@ -77,10 +76,9 @@ final class WaitReasons {
           group.replicas().stream().filter(id -> !host.isConnected(id)).sorted().toList();
       return "no leader; an election needs a majority of intact replicas"
           + (unreachableIds.isEmpty() ? "" : ", and nodes " + unreachableIds + " are unreachable")
-          + (voters == null
+          + (voters == null && unreachableIds.isEmpty()
               ? ""
-              : "; if a majority has lost its data, run 'dockslip trust-data-directory' on each copy"
-                  + FORCE_RECOVER_ADVICE);
+              : "; if a majority has lost its data, run 'dockslip recover'");
     }
     if (replica.isRecovering()) {
       return "copying from the leader";
@@ -96,20 +94,9 @@ final class WaitReasons {
         + voters.nodeIds()
         + switch (voters.reason()) {
           case NO_RESPONSE ->
-              " do not respond, and may hold newer data; start them, with empty directories if their data is lost";
-          case RECOVERING ->
-              " are a majority and may all have lost data; run 'dockslip trust-data-directory' on those with a copy"
-                  + FORCE_RECOVER_ADVICE;
-          case NEWER_LOG ->
-              " hold newer data and must lead; run 'dockslip trust-data-directory' on those with a copy";
+              " do not respond, and may hold newer data; start them, with empty directories if their data is lost, or else run 'dockslip recover'";
+          case RECOVERING -> " are a majority and may all have lost data; run 'dockslip recover'";
         };
-  }
-
-  /** A forced recovery for the control group alone would also restart partitions that serve. */
-  private static String formatReason(String reason, List<Integer> groups) {
-    boolean isControlGroupLoss =
-        groups.equals(List.of(Placement.CONTROL_GROUP_ID)) && reason.endsWith(FORCE_RECOVER_ADVICE);
-    return formatGroups(groups) + ": " + (isControlGroupLoss ? CONTROL_GROUP_LOSS_REASON : reason);
   }
 
   private static String formatGroups(List<Integer> groups) {

@@ -38,7 +38,8 @@ public final class FrameCodec {
             ResponseFormats.ALL,
             JournalFormats.ALL,
             ControlFormats.ALL,
-            OperatorFormats.ALL, RecoveryFormats.ALL,
+            OperatorFormats.ALL,
+            RecoveryFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

@@ -115,10 +115,16 @@ public final class PlacementFormat {
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {
-    writer.writeVarint(recovery.id()).writeVarint(recovery.sourceId()).writeLong(recovery.sourceBootId()).writeVarint(recovery.lastIndex()).writeVarint(recovery.lastTerm());
+    writer
+        .writeVarint(recovery.id())
+        .writeVarint(recovery.sourceId())
+        .writeLong(recovery.sourceBootId())
+        .writeVarint(recovery.lastIndex())
+        .writeVarint(recovery.lastTerm());
   }
 
-  private static Placement.Partition readRecoveries(Placement.Partition group, int formatVersion, ByteReader reader) {
+  private static Placement.Partition readRecoveries(
+      Placement.Partition group, int formatVersion, ByteReader reader) {
     return group.withRecoveries(reader.readList(input -> readRecovery(formatVersion, input)));
   }
 
@@ -128,7 +134,8 @@ public final class PlacementFormat {
       reader.readVarint(); // The generation of the replicas.
       return new Placement.Recovery(id);
     }
-    return new Placement.Recovery(id, reader.readVarintAsInt(), reader.readLong(), reader.readVarint(), reader.readVarint());
+    return new Placement.Recovery(
+        id, reader.readVarintAsInt(), reader.readLong(), reader.readVarint(), reader.readVarint());
   }
 
   private static void writePartition(Placement.Partition partition, ByteWriter writer) {

@@ -8,71 +8,145 @@ import java.util.List;
 final class RecoveryFormats {
   static final List<MessageFormat<?>> ALL =
       List.of(
-          new MessageFormat<>(100, RecoveryMessage.Query.class,
+          new MessageFormat<>(
+              100,
+              RecoveryMessage.Query.class,
               (query, writer) -> writer.writeLong(query.timestamp()),
               reader -> new RecoveryMessage.Query(reader.readLong())),
-          new MessageFormat<>(101, RecoveryMessage.NodeState.class, RecoveryFormats::writeNodeState, RecoveryFormats::readNodeState),
-          new MessageFormat<>(102, RecoveryMessage.ClockConfirmation.class,
+          new MessageFormat<>(
+              101,
+              RecoveryMessage.NodeState.class,
+              RecoveryFormats::writeNodeState,
+              RecoveryFormats::readNodeState),
+          new MessageFormat<>(
+              102,
+              RecoveryMessage.ClockConfirmation.class,
               (confirmation, writer) -> writer.writeLong(confirmation.clockOffsetNanos()),
               reader -> new RecoveryMessage.ClockConfirmation(reader.readLong())),
-          new MessageFormat<>(105, Request.Recover.class, RecoveryFormats::writeRequest, RecoveryFormats::readRequest),
-          new MessageFormat<>(230, Response.RecoveryPlan.class, RecoveryFormats::writePlan, RecoveryFormats::readPlan));
+          new MessageFormat<>(
+              105,
+              Request.Recover.class,
+              RecoveryFormats::writeRequest,
+              RecoveryFormats::readRequest),
+          new MessageFormat<>(
+              230,
+              Response.RecoveryPlan.class,
+              RecoveryFormats::writePlan,
+              RecoveryFormats::readPlan));
 
   private RecoveryFormats() {}
 
   private static void writeNodeState(RecoveryMessage.NodeState state, ByteWriter writer) {
-    writer.writeLong(state.timestamp()).writeLong(state.bootId()).writeVarint(state.timelineId()).writeVarint(state.placementVersion())
-        .writeLong(state.wallClockMillis()).writeLong(state.clockOffsetNanos()).writeList(state.copies(), RecoveryFormats::writeCopy);
+    writer
+        .writeLong(state.timestamp())
+        .writeLong(state.bootId())
+        .writeVarint(state.timelineId())
+        .writeVarint(state.placementVersion())
+        .writeLong(state.wallClockMillis())
+        .writeLong(state.clockOffsetNanos())
+        .writeList(state.copies(), RecoveryFormats::writeCopy);
   }
 
   private static RecoveryMessage.NodeState readNodeState(ByteReader reader) {
-    return new RecoveryMessage.NodeState(reader.readLong(), reader.readLong(), reader.readVarint(), reader.readVarint(),
-        reader.readLong(), reader.readLong(), reader.readList(RecoveryFormats::readCopy));
+    return new RecoveryMessage.NodeState(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readList(RecoveryFormats::readCopy));
   }
 
   private static void writeCopy(RecoveryMessage.Copy copy, ByteWriter writer) {
-    writer.writeVarint(copy.group()).writeEnum(copy.status()).writeVarint(copy.lastEntry().index()).writeVarint(copy.lastEntry().term())
-        .writeVarint(copy.lastChange().index()).writeVarint(copy.lastChange().term()).writeVarint(copy.lastChangeTime()).writeBoolean(copy.isComplete());
+    writer
+        .writeVarint(copy.group())
+        .writeEnum(copy.status())
+        .writeVarint(copy.lastEntry().index())
+        .writeVarint(copy.lastEntry().term())
+        .writeVarint(copy.lastChange().index())
+        .writeVarint(copy.lastChange().term())
+        .writeVarint(copy.lastChangeTime())
+        .writeBoolean(copy.isComplete());
     PlacementFormat.writeNodeIds(copy.voters(), writer);
   }
 
   private static RecoveryMessage.Copy readCopy(ByteReader reader) {
-    return new RecoveryMessage.Copy(reader.readVarintAsInt(), reader.readEnum(RecoveryMessage.CopyStatus.values()),
-        new RecoveryMessage.Position(reader.readVarint(), reader.readVarint()), new RecoveryMessage.Position(reader.readVarint(), reader.readVarint()),
-        reader.readVarint(), reader.readBoolean(), PlacementFormat.readNodeIds(reader));
+    return new RecoveryMessage.Copy(
+        reader.readVarintAsInt(),
+        reader.readEnum(RecoveryMessage.CopyStatus.values()),
+        new RecoveryMessage.Position(reader.readVarint(), reader.readVarint()),
+        new RecoveryMessage.Position(reader.readVarint(), reader.readVarint()),
+        reader.readVarint(),
+        reader.readBoolean(),
+        PlacementFormat.readNodeIds(reader));
   }
 
   private static void writeRequest(Request.Recover request, ByteWriter writer) {
     PlacementFormat.writeNodeIds(request.lostNodeIds(), writer);
-    writer.writeVarint(request.sourceNodeId()).writeBoolean(request.ignoresArchive()).writeLong(request.wallClockMillis()).writeLong(request.planId());
+    writer
+        .writeVarint(request.sourceNodeId())
+        .writeBoolean(request.ignoresArchive())
+        .writeLong(request.wallClockMillis())
+        .writeLong(request.planId());
   }
 
   private static Request.Recover readRequest(ByteReader reader) {
-    return new Request.Recover(PlacementFormat.readNodeIds(reader), reader.readVarintAsInt(), reader.readBoolean(), reader.readLong(), reader.readLong());
+    return new Request.Recover(
+        PlacementFormat.readNodeIds(reader),
+        reader.readVarintAsInt(),
+        reader.readBoolean(),
+        reader.readLong(),
+        reader.readLong());
   }
 
   private static void writePlan(Response.RecoveryPlan plan, ByteWriter writer) {
-    writer.writeLong(plan.id()).writeBoolean(plan.applied()).writeList(plan.partitions(), RecoveryFormats::writePartition).writeBoolean(plan.refoundsControlGroup());
+    writer
+        .writeLong(plan.id())
+        .writeBoolean(plan.applied())
+        .writeList(plan.partitions(), RecoveryFormats::writePartition)
+        .writeBoolean(plan.refoundsControlGroup());
     PlacementFormat.writeNodeIds(plan.silentNodeIds(), writer);
-    writer.writeList(plan.clockErrors(), (error, target) -> target.writeVarint(error.nodeId()).writeLong(error.offsetMillis()))
+    writer
+        .writeList(
+            plan.clockErrors(),
+            (error, target) -> target.writeVarint(error.nodeId()).writeLong(error.offsetMillis()))
         .writeList(plan.waitingPartitions(), (partition, target) -> target.writeVarint(partition))
         .writeList(plan.refusals(), (refusal, target) -> target.writeString(refusal));
   }
 
   private static Response.RecoveryPlan readPlan(ByteReader reader) {
-    return new Response.RecoveryPlan(reader.readLong(), reader.readBoolean(), reader.readList(RecoveryFormats::readPartition), reader.readBoolean(),
-        PlacementFormat.readNodeIds(reader), reader.readList(source -> new Response.ClockError(source.readVarintAsInt(), source.readLong())),
-        reader.readList(ByteReader::readVarintAsInt), reader.readList(ByteReader::readString));
+    return new Response.RecoveryPlan(
+        reader.readLong(),
+        reader.readBoolean(),
+        reader.readList(RecoveryFormats::readPartition),
+        reader.readBoolean(),
+        PlacementFormat.readNodeIds(reader),
+        reader.readList(
+            source -> new Response.ClockError(source.readVarintAsInt(), source.readLong())),
+        reader.readList(ByteReader::readVarintAsInt),
+        reader.readList(ByteReader::readString));
   }
 
   private static void writePartition(Response.PartitionRecovery recovery, ByteWriter writer) {
-    writer.writeVarint(recovery.partition()).writeVarint(recovery.sourceNodeId()).writeVarint(recovery.lastIndex()).writeVarint(recovery.lastEntryTime()).writeVarint(recovery.newerArchiveTime());
+    writer
+        .writeVarint(recovery.partition())
+        .writeVarint(recovery.sourceNodeId())
+        .writeVarint(recovery.lastIndex())
+        .writeVarint(recovery.lastEntryTime())
+        .writeVarint(recovery.newerArchiveTime());
     PlacementFormat.writeNodeIds(recovery.lostNodeIds(), writer);
     PlacementFormat.writeNodeIds(recovery.divergedNodeIds(), writer);
   }
 
   private static Response.PartitionRecovery readPartition(ByteReader reader) {
-    return new Response.PartitionRecovery(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readVarint(), reader.readVarint(), reader.readVarint(),
-        PlacementFormat.readNodeIds(reader), PlacementFormat.readNodeIds(reader));
+    return new Response.PartitionRecovery(
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        PlacementFormat.readNodeIds(reader),
+        PlacementFormat.readNodeIds(reader));
   }
 }

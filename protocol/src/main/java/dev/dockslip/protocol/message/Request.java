@@ -370,7 +370,13 @@ public sealed interface Request extends Message {
    * @param wallClockMillis the operator's clock
    * @param planId applies the plan if it has this id. No plan has id 0
    */
-  record Recover(List<Integer> lostNodeIds, int sourceNodeId, boolean ignoresArchive, long wallClockMillis, long planId) implements Request {}
+  record Recover(
+      List<Integer> lostNodeIds,
+      int sourceNodeId,
+      boolean ignoresArchive,
+      long wallClockMillis,
+      long planId)
+      implements Request {}
 
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}

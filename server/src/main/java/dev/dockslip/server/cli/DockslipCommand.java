@@ -54,8 +54,8 @@ public final class DockslipCommand {
           SetupCommands.RenewCertificates.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
-          NodeCommands.TrustDataDirectory.class,
-          RecoveryCommands.ForceRecover.class,
+          NodeCommands.MarkRestored.class,
+          RecoverCommand.class,
           RecoveryCommands.EnableCalls.class);
 
   @Option(

@@ -114,18 +114,16 @@ final class NodeCommands {
   }
 
   @Command(
-      name = "trust-data-directory",
+      name = "mark-restored",
       description = {
-        "Let a stopped node vote with a copied data directory. Use this after moving or restoring a majority, on every copy before starting any.",
-        "Events after the newest copy are lost. The node's partitions make no outside calls until 'enable-calls'."
+        "Mark a stopped node's data directory as a copy. Run it after restoring a block-level snapshot, or files in place, which the node cannot detect.",
+        "The node then catches up before it votes. If a majority is marked, start the nodes and run 'recover'."
       })
-  static final class TrustDataDirectory extends NodeCommand {
+  static final class MarkRestored extends NodeCommand {
     @Override
     void run(ServerConfiguration configuration) throws IOException {
-      DockslipServer.trustDataDirectory(configuration);
-      printResult(
-          "Trusted the data directory of %s. Start the nodes, check the outside services, and then run 'dockslip enable-calls'"
-              .formatted(configurationFile));
+      DockslipServer.markRestored(configuration);
+      printResult("Marked the data directory of %s as a copy".formatted(configurationFile));
     }
   }
 }

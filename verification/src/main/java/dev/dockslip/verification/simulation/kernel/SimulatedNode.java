@@ -71,31 +71,17 @@ public final class SimulatedNode {
         });
   }
 
-  /** Runs {@code force-recover} on the storage of this node, which must be down. */
-  public ForcedRecovery.Result forceRecover(Set<Integer> lostIds) {
-    return updateLog(
-        log ->
-            ForcedRecovery.recoverGroups(
-                log, storage.stateStore(), member.id(), lostIds, getWallClockTime()));
-  }
 
-  /** Runs {@code trust-data-directory} on the storage of this node, which must be down. */
-  public void trustStorage() {
-    updateLog(
-        log -> {
-          LogTrust.trustStore(log, member.id(), cluster.getPlacement(), getWallClockTime());
+
+  /** Runs {@code mark-restored} on the storage of this node, which must be down. */
+  public void markRestored() {
+    updateLog(log -> {
+          LogTrust.markRestored(log, member.id(), cluster.getPlacement().clusterId(), getWallClockTime());
           return true;
         });
   }
 
-  /** Overwrites a value of the log's metadata on this node, which must be down. */
-  public void putLogMetadata(String name, byte[] value) {
-    updateLog(
-        log -> {
-          log.putMetadata(name, value);
-          return true;
-        });
-  }
+
 
   /** Starts a process on the current storage, unless one is running. */
   public void start() {

@@ -1,0 +1,304 @@
+package dev.dockslip.engine.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.replication.GroupHistory;
+import dev.dockslip.engine.replication.RecoveryIds;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
+import dev.dockslip.protocol.message.RecoveryMessage.CopyStatus;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Terms;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * Derives a recovery from the members' states. A group whose intact voters are a majority is left
+ * alone. Each other one continues from its newest copy, under a new recovery id.
+ */
+final class RecoveryPlanner {
+  /**
+   * A timeline's first version is its recovery id times this, so that it also exceeds the versions
+   * that lost nodes have seen. Versions stay below 2^53, which JavaScript represents exactly.
+   */
+  private static final long VERSIONS_PER_RECOVERY_ID = 1L << 22;
+
+  private record NodeCopy(int nodeId, RecoveryMessage.Copy copy) {
+    EntryId getLastEntry() {
+      return new EntryId(copy.lastEntry().index(), copy.lastEntry().term());
+    }
+
+    EntryId getLastChange() {
+      return new EntryId(copy.lastChange().index(), copy.lastChange().term());
+    }
+  }
+
+  private static final Comparator<NodeCopy> BY_AGE =
+      Comparator.comparing(NodeCopy::getLastChange).thenComparing(NodeCopy::getLastEntry);
+
+  private final Placement placement;
+  private final Request.Recover request;
+  private final Map<Integer, RecoveryMessage.NodeState> states;
+  private final Map<Integer, List<NodeCopy>> copiesByGroup = new HashMap<>();
+  private final Map<Integer, NodeCopy> sourcesByGroup = new TreeMap<>();
+  private final List<Placement.Partition> stoppedPartitions;
+  private final List<Integer> silentIds;
+  private final Placement nextPlacement;
+
+  /**
+   * Plans from the {@code states} of the members that have responded, by node id.
+   *
+   * @throws IllegalArgumentException if {@code request} is invalid
+   */
+  RecoveryPlanner(
+      Placement placement,
+      Request.Recover request,
+      Map<Integer, RecoveryMessage.NodeState> states,
+      RandomGenerator random) {
+    this.placement = placement;
+    this.request = request;
+    this.states = states;
+    for (int nodeId : request.lostNodeIds()) {
+      if (placement.findMember(nodeId) == null) {
+        throw new IllegalArgumentException(
+            "lost node %d is not a member; the members are %s"
+                .formatted(
+                    nodeId, placement.members().stream().map(Placement.Member::id).toList()));
+      }
+    }
+    states.forEach(
+        (nodeId, state) ->
+            state
+                .copies()
+                .forEach(
+                    copy ->
+                        copiesByGroup
+                            .computeIfAbsent(copy.group(), _ -> new ArrayList<>())
+                            .add(new NodeCopy(nodeId, copy))));
+    silentIds =
+        placement.members().stream()
+            .map(Placement.Member::id)
+            .filter(id -> !placement.isRemoved(id) && !states.containsKey(id))
+            .toList();
+    stoppedPartitions =
+        placement.partitions().stream()
+            .filter(group -> findChosenCopy(group).isPresent() || !canElectLeader(group))
+            .toList();
+    for (Placement.Partition group : stoppedPartitions) {
+      findChosenCopy(group)
+          .or(() -> findNewestCopy(group))
+          .ifPresent(source -> sourcesByGroup.put(group.id(), source));
+    }
+    if (!states.isEmpty()
+        && (!sourcesByGroup.isEmpty() || !canElectLeader(placement.controlGroup()))) {
+      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, chooseControlSource());
+    }
+    nextPlacement = sourcesByGroup.isEmpty() ? placement : createPlacement(random);
+  }
+
+  /** Returns the placement that starts the recovery. */
+  Placement getNextPlacement() {
+    return nextPlacement;
+  }
+
+  Response.RecoveryPlan createPlan(List<Response.ClockError> clockErrors) {
+    List<String> refusals = listRefusals();
+    long planId = computePlanId();
+    return new Response.RecoveryPlan(
+        planId,
+        /* applied= */ refusals.isEmpty() && planId == request.planId(),
+        stoppedPartitions.stream().map(this::describeRecovery).toList(),
+        /* refoundsControlGroup= */ !sourcesByGroup.isEmpty(),
+        silentIds,
+        clockErrors,
+        placement.partitions().stream()
+            .filter(group -> !isServing(group))
+            .map(Placement.Partition::id)
+            .toList(),
+        refusals);
+  }
+
+  private List<String> listRefusals() {
+    List<String> refusals = new ArrayList<>();
+    List<Integer> unnamedIds =
+        silentIds.stream().filter(id -> !request.lostNodeIds().contains(id)).toList();
+    if (!unnamedIds.isEmpty()) {
+      refusals.add(
+          "nodes %s do not respond, and may hold newer data; start them, with empty directories if their data is lost, or name them with --lost-nodes"
+              .formatted(unnamedIds));
+    }
+    if (request.sourceNodeId() != 0
+        && placement.partitions().stream().allMatch(group -> findChosenCopy(group).isEmpty())) {
+      refusals.add(
+          "source node %d does not respond, or keeps no diverged copy"
+              .formatted(request.sourceNodeId()));
+    }
+    return refusals;
+  }
+
+  private List<NodeCopy> listCopies(Placement.Partition group) {
+    return copiesByGroup.getOrDefault(group.id(), List.of());
+  }
+
+  private boolean isServing(Placement.Partition group) {
+    return listVotingCopies(group).stream()
+        .anyMatch(held -> held.copy().status() == CopyStatus.SERVING);
+  }
+
+  private List<NodeCopy> listVotingCopies(Placement.Partition group) {
+    return listCopies(group).stream()
+        .filter(held -> group.replicas().contains(held.nodeId()))
+        .filter(
+            held ->
+                held.copy().status() != CopyStatus.NOT_VOTING
+                    && held.copy().status() != CopyStatus.DIVERGED)
+        .toList();
+  }
+
+  /** Depends on no leader, since an election may be in progress. */
+  private boolean canElectLeader(Placement.Partition group) {
+    List<NodeCopy> voting = listVotingCopies(group);
+    List<Integer> voters =
+        voting.stream()
+            .max(Comparator.comparing(NodeCopy::getLastEntry))
+            .map(newest -> newest.copy().voters())
+            .orElse(List.of());
+    return 2 * voting.stream().filter(held -> voters.contains(held.nodeId())).count()
+        > voters.size();
+  }
+
+  private Optional<NodeCopy> findChosenCopy(Placement.Partition group) {
+    return listCopies(group).stream()
+        .filter(held -> held.nodeId() == request.sourceNodeId())
+        .filter(held -> held.copy().status() == CopyStatus.DIVERGED && held.copy().isComplete())
+        .findAny();
+  }
+
+  /** A diverged copy is the last resort, because an earlier recovery has gone on without it. */
+  private Optional<NodeCopy> findNewestCopy(Placement.Partition group) {
+    return listCopies(group).stream()
+        .filter(held -> held.copy().isComplete() && held.getLastEntry().index() > 0)
+        .max(
+            Comparator.comparing((NodeCopy held) -> held.copy().status() != CopyStatus.DIVERGED)
+                .thenComparing(BY_AGE)
+                .thenComparing(held -> group.getTarget().contains(held.nodeId())));
+  }
+
+  /** Any node will do, since the placement replaces the group's state. */
+  private NodeCopy chooseControlSource() {
+    Placement.Partition group = placement.controlGroup();
+    RecoveryMessage.Position none = new RecoveryMessage.Position(0, 0);
+    RecoveryMessage.Copy emptyCopy =
+        new RecoveryMessage.Copy(group.id(), CopyStatus.NOT_VOTING, none, none, 0, true, List.of());
+    return states.keySet().stream()
+        .map(
+            nodeId ->
+                listCopies(group).stream()
+                    .filter(held -> held.nodeId() == nodeId)
+                    .findAny()
+                    .orElse(new NodeCopy(nodeId, emptyCopy)))
+        .max(
+            Comparator.comparing((NodeCopy held) -> held.copy().isComplete())
+                .thenComparing(held -> group.getTarget().contains(held.nodeId()))
+                .thenComparing(BY_AGE))
+        .orElseThrow();
+  }
+
+  private Placement createPlacement(RandomGenerator random) {
+    long lastTerm = Terms.getFirstTerm(Placement.getRecoveryId(placement.timelineId()));
+    for (Placement.Partition group : placement.listGroups()) {
+      lastTerm = Math.max(lastTerm, Terms.getFirstTerm(group.getLastRecoveryId()));
+      lastTerm =
+          listCopies(group).stream()
+              .mapToLong(held -> held.getLastEntry().term())
+              .reduce(lastTerm, Math::max);
+    }
+    int recoveryId =
+        Terms.getRecoveryId(
+            RecoveryIds.createFirstTerm(lastTerm, Instant.ofEpochMilli(request.wallClockMillis())));
+    Placement recovered = placement.mapGroups(group -> addRecovery(group, recoveryId));
+    return new Placement(
+        placement.clusterId(),
+        Placement.createTimelineId(recoveryId, random),
+        Math.max(placement.version() + 1, recoveryId * VERSIONS_PER_RECOVERY_ID),
+        placement.formatVersion(),
+        placement.members().stream()
+            .map(
+                member ->
+                    silentIds.contains(member.id())
+                        ? member.withState(member.state(), /* isDead= */ true)
+                        : member)
+            .toList(),
+        recovered.partitions(),
+        recovered.controlGroup());
+  }
+
+  private Placement.Partition addRecovery(Placement.Partition group, int recoveryId) {
+    NodeCopy source = sourcesByGroup.get(group.id());
+    if (source == null) {
+      // An earlier format's recovery may not be listed yet.
+      return group.withRecovery(
+          listVotingCopies(group).stream()
+              .mapToInt(held -> Terms.getRecoveryId(held.getLastEntry().term()))
+              .max()
+              .orElse(0));
+    }
+    Placement.Partition assignment =
+        group.replicas().contains(source.nodeId())
+            ? group
+            : group.withLeavingReplicas(List.of(source.nodeId()));
+    return assignment.withRecovery(
+        new Placement.Recovery(
+            recoveryId,
+            source.nodeId(),
+            requireNonNull(states.get(source.nodeId())).bootId(),
+            source.getLastEntry().index(),
+            source.getLastEntry().term()));
+  }
+
+  private Response.PartitionRecovery describeRecovery(Placement.Partition group) {
+    NodeCopy source = sourcesByGroup.get(group.id());
+    List<Integer> holderIds =
+        listCopies(group).stream()
+            .filter(held -> held.getLastEntry().index() > 0)
+            .map(NodeCopy::nodeId)
+            .toList();
+    return new Response.PartitionRecovery(
+        group.id(),
+        source == null ? 0 : source.nodeId(),
+        source == null ? 0 : source.getLastChange().index(),
+        source == null ? 0 : source.copy().lastChangeTime(),
+        /* newerArchiveTime= */ 0,
+        group.replicas().stream().filter(id -> !holderIds.contains(id)).sorted().toList(),
+        listCopies(group).stream()
+            .filter(
+                held ->
+                    !GroupHistory.includesEntry(
+                        nextPlacement.getGroup(group.id()), held.getLastChange()))
+            .map(NodeCopy::nodeId)
+            .toList());
+  }
+
+  /** Covers what the operator has seen. The control group's log may grow meanwhile. */
+  private long computePlanId() {
+    ByteWriter writer =
+        new ByteWriter().writeLong(placement.timelineId()).writeBoolean(sourcesByGroup.isEmpty());
+    for (Placement.Partition group : stoppedPartitions) {
+      NodeCopy source = sourcesByGroup.get(group.id());
+      EntryId lastChange = source == null ? EntryId.NONE : source.getLastChange();
+      writer.writeInt(group.id()).writeLong(lastChange.index()).writeLong(lastChange.term());
+    }
+    return UUID.nameUUIDFromBytes(writer.toByteArray()).getLeastSignificantBits() | 1;
+  }
+}

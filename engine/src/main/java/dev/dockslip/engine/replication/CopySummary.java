@@ -1,0 +1,134 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.engine.journal.EntryCursor;
+import dev.dockslip.engine.journal.EntryFormat;
+import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
+import dev.dockslip.raft.Entry;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.storage.log.LogWindow;
+import dev.dockslip.storage.log.PartitionLog;
+import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.PartitionStore;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How far a node's data of one group reaches.
+ *
+ * @param lastEntry the later of the log's last entry and the checkpoint
+ * @param lastCommitted the last entry that a leader can no longer replace
+ * @param lastChange the last entry that changed a row other than the header, or a later one if that
+ *     is not retained. Elections write entries too, which must not make a copy the newer one
+ * @param lastChangeTime the partition's time at that entry, in epoch milliseconds, or 0
+ * @param isComplete whether the rows reach the start of the log
+ */
+record CopySummary(
+    EntryId lastEntry,
+    EntryId lastCommitted,
+    EntryId lastChange,
+    long lastChangeTime,
+    boolean isComplete,
+    long checkpointIndex) {
+  /** Bounds the reads of one summary, which block the event loop. */
+  private static final int MAX_SEARCHED_ENTRY_COUNT = 256;
+
+  private static final byte[] HEADER_KEY = PartitionHeader.getRowKey();
+
+  /**
+   * Summarizes the data of {@code group}, whose log is known to be committed up to {@code
+   * commitIndex}.
+   */
+  static CopySummary readSummary(
+      int group, PartitionLog log, PartitionStore store, long commitIndex) {
+    Checkpoint stored = store.getCheckpoint();
+    EntryId checkpoint = new EntryId(stored.index(), stored.term());
+    boolean isControlGroup = group == Placement.CONTROL_GROUP_ID;
+    boolean isComplete = checkpoint.index() >= log.getBaseIndex();
+    if (isComplete
+        && (checkpoint.index() > log.getLastIndex()
+            || !checkpoint.equals(getEntryId(log, checkpoint.index())))) {
+      // The log was lost, or a snapshot has replaced it.
+      return isControlGroup
+          ? new CopySummary(checkpoint, checkpoint, EntryId.NONE, 0, true, checkpoint.index())
+          : new CopySummary(
+              checkpoint,
+              checkpoint,
+              checkpoint,
+              PartitionHeader.load(store).time,
+              true,
+              checkpoint.index());
+    }
+    EntryId lastEntry = getEntryId(log, log.getLastIndex());
+    EntryId lastCommitted =
+        getEntryId(log, Math.max(Math.max(commitIndex, checkpoint.index()), log.getBaseIndex()));
+    if (isControlGroup) {
+      // Its log holds only placements, of which every node has a copy.
+      return new CopySummary(
+          lastEntry, lastCommitted, EntryId.NONE, 0, isComplete, checkpoint.index());
+    }
+    long minIndex = Math.max(log.getBaseIndex(), lastEntry.index() - MAX_SEARCHED_ENTRY_COUNT);
+    long index = lastEntry.index();
+    LogWindow window = log.openWindow(minIndex + 1, index);
+    try {
+      for (; index > minIndex; index--) {
+        Entry entry = window.readEntry(index);
+        if (entry == null) {
+          break;
+        }
+        long time = entry.type() == Entry.Type.COMMAND ? findChangeTime(entry.payload()) : -1;
+        if (time >= 0) {
+          return new CopySummary(
+              lastEntry,
+              lastCommitted,
+              getEntryId(log, index),
+              time,
+              isComplete,
+              checkpoint.index());
+        }
+      }
+    } finally {
+      window.close();
+    }
+    return new CopySummary(
+        lastEntry,
+        lastCommitted,
+        getEntryId(log, index),
+        PartitionHeader.load(store).time,
+        isComplete,
+        checkpoint.index());
+  }
+
+  RecoveryMessage.Copy createMessage(
+      int group, RecoveryMessage.CopyStatus status, List<Integer> voters) {
+    return new RecoveryMessage.Copy(
+        group,
+        status,
+        new RecoveryMessage.Position(lastEntry.index(), lastEntry.term()),
+        new RecoveryMessage.Position(lastChange.index(), lastChange.term()),
+        lastChangeTime,
+        isComplete,
+        voters);
+  }
+
+  /** Returns the time in the header of {@code command}, or -1 if it changes no other row. */
+  private static long findChangeTime(byte[] command) {
+    long time = 0;
+    boolean hasChange = false;
+    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
+      if (cursor.isWrite()
+          && cursor.hasKeyPrefix(HEADER_KEY)
+          && Arrays.equals(cursor.copyKey(), HEADER_KEY)) {
+        time = PartitionHeader.decode(cursor.copyValue()).time;
+      } else {
+        hasChange = true;
+      }
+    }
+    return hasChange ? time : -1;
+  }
+
+  private static EntryId getEntryId(PartitionLog log, long index) {
+    return new EntryId(index, log.getTerm(index));
+  }
+}

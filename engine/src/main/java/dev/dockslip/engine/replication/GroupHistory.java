@@ -1,0 +1,45 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Terms;
+
+/**
+ * The entries that a group has kept through its recoveries. Each recovery continues the log of one
+ * source, so the history ends each earlier recovery id at a known entry, or omits it.
+ */
+public final class GroupHistory {
+  private GroupHistory() {}
+
+  /**
+   * Returns whether the history of {@code group} holds {@code entry}, provided that it was ever
+   * committed. Within one recovery id, Raft's order of logs implies that.
+   */
+  public static boolean includesEntry(Placement.Partition group, EntryId entry) {
+    int entryRecoveryId = Terms.getRecoveryId(entry.term());
+    int recoveryId = group.getLastRecoveryId();
+    if (entry.index() == 0 || entryRecoveryId == recoveryId) {
+      return true;
+    }
+    for (Placement.Recovery recovery : group.recoveries().reversed()) {
+      if (recovery.id() == recoveryId) {
+        recoveryId = Terms.getRecoveryId(recovery.lastTerm());
+        if (recoveryId == entryRecoveryId) {
+          return entry.compareTo(new EntryId(recovery.lastIndex(), recovery.lastTerm())) <= 0;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns {@code group} with the recovery of {@code lastEntry}, if that can be one of an earlier
+   * format. Their placements list a recovery late or never.
+   */
+  static Placement.Partition addUnlistedRecovery(
+      Placement placement, Placement.Partition group, EntryId lastEntry) {
+    return placement.timelineId() == Placement.FOUNDING_TIMELINE_ID
+        ? group.withRecovery(Terms.getRecoveryId(lastEntry.term()))
+        : group;
+  }
+}
