@@ -172,6 +172,25 @@ public final class ClusterAdmin {
         });
   }
 
+  /**
+   * Lets the partitions that wait for an unreachable archive start without it, which is safe only
+   * if no disk was rolled back. Returns the nodes that have answered within two seconds.
+   */
+  public CompletableFuture<Set<Integer>> skipArchiveCheck() {
+    return queryNodes(
+        new Request.SkipArchiveCheck(),
+        Response.class,
+        STATUS_TIMEOUT,
+        responses -> {
+          for (Response response : responses.values()) {
+            if (!(response instanceof Response.Done)) {
+              throw DockslipException.fromResponse("skipping the archive check", response);
+            }
+          }
+          return responses.keySet();
+        });
+  }
+
   private void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
     attempt.run();
     loop.addActivity(

@@ -85,6 +85,7 @@ final class ClientConnections implements ConnectionListener {
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);
         case Request.Recover command -> recovery.handleRequest(command, caller::respond);
+        case Request.SkipArchiveCheck _ -> caller.respond(recovery.skipArchiveCheck());
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(

@@ -7,6 +7,7 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.ServiceSample;
@@ -21,6 +22,7 @@ import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.storage.state.RowReader;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -248,6 +250,16 @@ public final class Node {
       controlPlane.onPlacementChanged(newPlacement);
       partitions.setPlacement(newPlacement.withAddressesOf(configuredPlacement));
       clients.notifyClients(new Response.PlacementChanged(newPlacement.version()));
+    }
+
+    @Override
+    public long findChangeTime(byte[] command) {
+      return PartitionHeader.findChangeTime(command);
+    }
+
+    @Override
+    public long readTime(RowReader rows) {
+      return PartitionHeader.load(rows).time;
     }
 
     @Override

@@ -44,7 +44,7 @@ class SourceRestoreTest {
         otherKey = storePositionsOnOtherPartition(client);
       }
       restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
-      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      cluster.startAndRecover();
 
       try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
         sendPingsWithKey(otherKey, 2);
@@ -127,13 +127,6 @@ class SourceRestoreTest {
         Files.copy(path, node.getDataDirectory().resolve(originalDirectory.relativize(path)));
       }
     }
-    String configuration = node.getConfigurationFile().toString();
-    assertThat(
-            KafkaCommand.createCommandLine()
-                .execute("trust-data-directory", "--config", configuration))
-        .as("exit status")
-        .isZero();
-    node.start();
   }
 
   private void expectOneEvent(DockslipClient client) throws InterruptedException {

@@ -53,7 +53,7 @@ class DataFormatTest {
       restoreArchive(archive, cluster);
       // A node would replace an unreadable store, and might then rebuild its rows from the log.
       Fixture.checkStoredRows(cluster);
-      cluster.start();
+      cluster.startAndRecover();
 
       try (DockslipClient connected = DockslipClient.connect(cluster.getClientAddresses())) {
         client = connected;
@@ -88,7 +88,6 @@ class DataFormatTest {
         for (Path file : Fixture.listFiles(zip.getPath("/node-" + node.getId()))) {
           Fixture.copyFile(file, zip.getPath("/"), cluster.getDirectory());
         }
-        DockslipServer.trustDataDirectory(Fixture.loadConfiguration(node));
       }
     }
   }

@@ -95,21 +95,21 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void trustedCopiesRepairTheirManifests() throws IOException {
+  void restoredCopiesRepairTheirManifests() throws IOException {
     cluster.nodes.getNodes().forEach(LocalNode::stop);
     for (LocalNode node : cluster.nodes.getNodes()) {
       Files.writeString(
           findFile(node.getDataDirectory().resolve("state/rocksdb"), "MANIFEST-"), "damaged");
-      DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
+      DockslipServer.markRestored(ServerConfiguration.load(node.getConfigurationFile()));
     }
 
-    cluster.nodes.start();
+    cluster.nodes.startAndRecover();
 
     checkAllValues();
   }
 
   @Test
-  void copiedClusterServesOnceItsDirectoriesAreTrusted() throws IOException {
+  void copiedClusterServesAfterARecovery() throws IOException {
     cluster.nodes.getNodes().forEach(LocalNode::stop);
     for (LocalNode node : cluster.nodes.getNodes()) {
       Path original =
@@ -119,10 +119,9 @@ class DiskRecoveryTest {
           Files.copy(file, node.getDataDirectory().resolve(original.relativize(file)));
         }
       }
-      DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
     }
 
-    cluster.nodes.start();
+    cluster.nodes.startAndRecover();
 
     checkAllValues();
   }

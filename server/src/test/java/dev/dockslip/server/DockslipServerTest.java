@@ -87,24 +87,24 @@ class DockslipServerTest {
   }
 
   @Test
-  void trustDeletesAMirrorThatItsLogHasNotRecorded() throws IOException {
+  void markRestoredDeletesAMirrorThatItsLogHasNotRecorded() throws IOException {
     DockslipServer.bootstrap(parseSettings());
     Path state = Files.createDirectory(parseSettings().dataDirectory().resolve("state"));
     Path mirror = Files.writeString(state.resolve("MIRROR"), "of a discarded history");
 
-    DockslipServer.trustDataDirectory(parseSettings());
+    DockslipServer.markRestored(parseSettings());
 
     assertThat(mirror).doesNotExist();
   }
 
   @Test
-  void refusesToBootstrapUsedDirectoryOrTrustEmptyOne() throws IOException {
+  void refusesToBootstrapUsedDirectoryOrMarkEmptyOne() throws IOException {
     DockslipServer.bootstrap(parseSettings());
     assertThatThrownBy(() -> DockslipServer.bootstrap(parseSettings()))
         .hasMessageContaining("already holds a node's data");
 
     settings.put("node.data-directory", "empty");
-    assertThatThrownBy(() -> DockslipServer.trustDataDirectory(parseSettings()))
+    assertThatThrownBy(() -> DockslipServer.markRestored(parseSettings()))
         .hasMessageContaining("its log is EMPTY");
   }
 

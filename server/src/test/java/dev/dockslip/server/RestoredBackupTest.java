@@ -95,10 +95,10 @@ class RestoredBackupTest {
       runShell(
           "for node in node-?; do echo checksum > $node/state/CORRUPT; done; cp -a backup/. .");
       for (LocalNode node : cluster.nodes.getNodes()) {
-        DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
+        DockslipServer.markRestored(ServerConfiguration.load(node.getConfigurationFile()));
       }
 
-      cluster.nodes.start();
+      cluster.nodes.startAndRecover();
 
       runShell("! ls -d node-?/state.corrupt-*");
       assertThat(cluster.readHistory("key")).containsExactly("kept");
@@ -108,10 +108,7 @@ class RestoredBackupTest {
   private void restoreBackup(ScriptedCluster cluster) throws IOException, InterruptedException {
     cluster.nodes.getNodes().forEach(LocalNode::kill);
     runShell("rm -r node-?; cp -a backup/node-? .");
-    for (LocalNode node : cluster.nodes.getNodes()) {
-      DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
-    }
-    cluster.nodes.start();
+    cluster.nodes.startAndRecover();
   }
 
   private static void waitUntilRequested(ScriptedCluster cluster, String request) {

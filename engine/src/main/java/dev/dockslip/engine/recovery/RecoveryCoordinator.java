@@ -54,7 +54,13 @@ public final class RecoveryCoordinator {
     }
     Poll poll = new Poll(request, responder);
     polls.add(poll);
-    poll.queryMembers();
+    poll.start();
+  }
+
+  public Response skipArchiveCheck() {
+    LOGGER.warn("An operator lets the replicas start without the unreachable archive");
+    replication.skipArchiveCheck();
+    return new Response.Done();
   }
 
   public void handleMessage(int senderId, RecoveryMessage message) {
@@ -99,8 +105,24 @@ public final class RecoveryCoordinator {
       this.responder = responder;
     }
 
-    void queryMembers() {
+    /** The archive is read first, so that a replica which keeps up has all that it had then. */
+    void start() {
       Placement placement = replication.getPlacement();
+      var _ =
+          ArchiveState.readState(environment.archive(), placement, environment.eventLoop())
+              .thenAccept(
+                  archive ->
+                      environment
+                          .eventLoop()
+                          .execute(() -> queryMembers(archive, placement.timelineId())));
+    }
+
+    private void queryMembers(ArchiveState archive, long timelineId) {
+      Placement placement = replication.getPlacement();
+      if (placement.timelineId() != timelineId) {
+        start();
+        return;
+      }
       List<Integer> memberIds = listMemberIds();
       states.keySet().retainAll(memberIds);
       states
@@ -112,14 +134,16 @@ public final class RecoveryCoordinator {
       List<Integer> silentIds = memberIds.stream().filter(id -> !states.containsKey(id)).toList();
       if (silentIds.isEmpty() || queryCount++ == MAX_QUERY_COUNT) {
         polls.remove(this);
-        responder.accept(finishPoll(placement));
+        responder.accept(finishPoll(placement, archive));
         return;
       }
       for (int nodeId : silentIds) {
         replication.exchangePlacement(nodeId);
         sendMessage(nodeId, new RecoveryMessage.Query(getNanoTime()));
       }
-      environment.eventLoop().schedule(QUERY_INTERVAL_NANOS, this::queryMembers);
+      environment
+          .eventLoop()
+          .schedule(QUERY_INTERVAL_NANOS, () -> queryMembers(archive, timelineId));
     }
 
     void addState(int nodeId, RecoveryMessage.NodeState state) {
@@ -134,10 +158,10 @@ public final class RecoveryCoordinator {
       }
     }
 
-    private Response finishPoll(Placement placement) {
+    private Response finishPoll(Placement placement, ArchiveState archive) {
       RecoveryPlanner planner;
       try {
-        planner = new RecoveryPlanner(placement, request, states, environment.random());
+        planner = new RecoveryPlanner(placement, request, states, archive, environment.random());
       } catch (IllegalArgumentException refusal) {
         return new Response.Failure(
             ErrorCode.INVALID_REQUEST, String.valueOf(refusal.getMessage()));

@@ -2,6 +2,7 @@ package dev.dockslip.engine.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.engine.replication.RecoveryIds;
 import dev.dockslip.protocol.ByteWriter;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a recovery from the members' states. A group whose intact voters are a majority is left
@@ -50,6 +52,7 @@ final class RecoveryPlanner {
   private final Placement placement;
   private final Request.Recover request;
   private final Map<Integer, RecoveryMessage.NodeState> states;
+  private final ArchiveState archive;
   private final Map<Integer, List<NodeCopy>> copiesByGroup = new HashMap<>();
   private final Map<Integer, NodeCopy> sourcesByGroup = new TreeMap<>();
   private final List<Placement.Partition> stoppedPartitions;
@@ -65,7 +68,9 @@ final class RecoveryPlanner {
       Placement placement,
       Request.Recover request,
       Map<Integer, RecoveryMessage.NodeState> states,
+      ArchiveState archive,
       RandomGenerator random) {
+    this.archive = archive;
     this.placement = placement;
     this.request = request;
     this.states = states;
@@ -144,6 +149,22 @@ final class RecoveryPlanner {
           "source node %d does not respond, or keeps no diverged copy"
               .formatted(request.sourceNodeId()));
     }
+    if (!request.ignoresArchive() && !stoppedPartitions.isEmpty()) {
+      List<Integer> behindIds =
+          stoppedPartitions.stream()
+              .filter(group -> isBehindArchive(group, sourcesByGroup.get(group.id())))
+              .map(Placement.Partition::id)
+              .toList();
+      if (archive.error() != null) {
+        refusals.add(
+            "the archive cannot be read (%s), and may be newer than every copy; wait for the store, or add --ignore-archive"
+                .formatted(archive.error()));
+      } else if (!behindIds.isEmpty()) {
+        refusals.add(
+            "the archive is newer than the copies of partitions %s; 'dockslip restore' keeps its events, and --ignore-archive discards them"
+                .formatted(behindIds));
+      }
+    }
     return refusals;
   }
 
@@ -169,13 +190,27 @@ final class RecoveryPlanner {
   /** Depends on no leader, since an election may be in progress. */
   private boolean canElectLeader(Placement.Partition group) {
     List<NodeCopy> voting = listVotingCopies(group);
-    List<Integer> voters =
-        voting.stream()
-            .max(Comparator.comparing(NodeCopy::getLastEntry))
-            .map(newest -> newest.copy().voters())
-            .orElse(List.of());
+    NodeCopy newest =
+        voting.stream().max(Comparator.comparing(NodeCopy::getLastEntry)).orElse(null);
+    if (newest == null || (!isServing(group) && isBehindArchive(group, newest))) {
+      return false;
+    }
+    List<Integer> voters = newest.copy().voters();
     return 2 * voting.stream().filter(held -> voters.contains(held.nodeId())).count()
         > voters.size();
+  }
+
+  private boolean isBehindArchive(Placement.Partition group, @Nullable NodeCopy held) {
+    if (group.id() == Placement.CONTROL_GROUP_ID) {
+      return false;
+    }
+    ArchivedEntry archived = archive.lastEntries().get(group.id());
+    return archive.lastTimelineId() > placement.timelineId()
+        || (held != null && held.copy().status() == CopyStatus.BEHIND_ARCHIVE)
+        || (archived != null
+            && new EntryId(archived.index(), archived.term())
+                    .compareTo(held == null ? EntryId.NONE : held.getLastEntry())
+                > 0);
   }
 
   private Optional<NodeCopy> findChosenCopy(Placement.Partition group) {
@@ -216,7 +251,7 @@ final class RecoveryPlanner {
   }
 
   private Placement createPlacement(RandomGenerator random) {
-    long lastTerm = Terms.getFirstTerm(Placement.getRecoveryId(placement.timelineId()));
+    long lastTerm = Terms.getFirstTerm(Placement.getRecoveryId(archive.lastTimelineId()));
     for (Placement.Partition group : placement.listGroups()) {
       lastTerm = Math.max(lastTerm, Terms.getFirstTerm(group.getLastRecoveryId()));
       lastTerm =
@@ -269,6 +304,7 @@ final class RecoveryPlanner {
 
   private Response.PartitionRecovery describeRecovery(Placement.Partition group) {
     NodeCopy source = sourcesByGroup.get(group.id());
+    ArchivedEntry archived = archive.lastEntries().get(group.id());
     List<Integer> holderIds =
         listCopies(group).stream()
             .filter(held -> held.getLastEntry().index() > 0)
@@ -279,7 +315,7 @@ final class RecoveryPlanner {
         source == null ? 0 : source.nodeId(),
         source == null ? 0 : source.getLastChange().index(),
         source == null ? 0 : source.copy().lastChangeTime(),
-        /* newerArchiveTime= */ 0,
+        archived != null && isBehindArchive(group, source) ? archived.timeMillis() : 0,
         group.replicas().stream().filter(id -> !holderIds.contains(id)).sorted().toList(),
         listCopies(group).stream()
             .filter(

@@ -1,8 +1,5 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.engine.journal.EntryCursor;
-import dev.dockslip.engine.journal.EntryFormat;
-import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.raft.Entry;
@@ -11,7 +8,6 @@ import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -34,14 +30,13 @@ record CopySummary(
   /** Bounds the reads of one summary, which block the event loop. */
   private static final int MAX_SEARCHED_ENTRY_COUNT = 256;
 
-  private static final byte[] HEADER_KEY = PartitionHeader.getRowKey();
-
   /**
    * Summarizes the data of {@code group}, whose log is known to be committed up to {@code
    * commitIndex}.
    */
   static CopySummary readSummary(
-      int group, PartitionLog log, PartitionStore store, long commitIndex) {
+      HostContext host, int group, PartitionStore store, long commitIndex) {
+    PartitionLog log = host.logStore.getLog(group);
     Checkpoint stored = store.getCheckpoint();
     EntryId checkpoint = new EntryId(stored.index(), stored.term());
     boolean isControlGroup = group == Placement.CONTROL_GROUP_ID;
@@ -56,7 +51,7 @@ record CopySummary(
               checkpoint,
               checkpoint,
               checkpoint,
-              PartitionHeader.load(store).time,
+              host.listener.readTime(store),
               true,
               checkpoint.index());
     }
@@ -77,7 +72,8 @@ record CopySummary(
         if (entry == null) {
           break;
         }
-        long time = entry.type() == Entry.Type.COMMAND ? findChangeTime(entry.payload()) : -1;
+        long time =
+            entry.type() == Entry.Type.COMMAND ? host.listener.findChangeTime(entry.payload()) : -1;
         if (time >= 0) {
           return new CopySummary(
               lastEntry,
@@ -95,7 +91,7 @@ record CopySummary(
         lastEntry,
         lastCommitted,
         getEntryId(log, index),
-        PartitionHeader.load(store).time,
+        host.listener.readTime(store),
         isComplete,
         checkpoint.index());
   }
@@ -110,22 +106,6 @@ record CopySummary(
         lastChangeTime,
         isComplete,
         voters);
-  }
-
-  /** Returns the time in the header of {@code command}, or -1 if it changes no other row. */
-  private static long findChangeTime(byte[] command) {
-    long time = 0;
-    boolean hasChange = false;
-    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
-      if (cursor.isWrite()
-          && cursor.hasKeyPrefix(HEADER_KEY)
-          && Arrays.equals(cursor.copyKey(), HEADER_KEY)) {
-        time = PartitionHeader.decode(cursor.copyValue()).time;
-      } else {
-        hasChange = true;
-      }
-    }
-    return hasChange ? time : -1;
   }
 
   private static EntryId getEntryId(PartitionLog log, long index) {

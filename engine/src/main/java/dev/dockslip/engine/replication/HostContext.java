@@ -29,6 +29,7 @@ final class HostContext {
   final int maxFormatVersion;
 
   final ReplicationHost.Environment environment;
+  final HostListener listener;
   final LogStore logStore;
   final HostLoop loop;
   final PeerConnections connections;
@@ -84,6 +85,7 @@ final class HostContext {
       Placement configuredPlacement,
       int maxFormatVersion,
       ReplicationHost.Environment environment,
+      HostListener listener,
       PeerConnections.Acceptor acceptor,
       Consumer<Placement> placementChangeHandler,
       Runnable foundingHandler) {
@@ -93,6 +95,7 @@ final class HostContext {
     this.configuredPlacement = configuredPlacement;
     this.placementChangeHandler = placementChangeHandler;
     this.environment = environment;
+    this.listener = listener;
     this.logStore = environment.logStore();
     this.loop = new HostLoop(environment, this::closeConnections);
     this.connections = new PeerConnections(loop, environment.network(), acceptor);

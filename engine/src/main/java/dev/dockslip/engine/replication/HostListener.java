@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.storage.state.RowReader;
 
 /** What a {@link ReplicationHost} serves. Called on the event loop. */
 public interface HostListener {
@@ -21,4 +22,17 @@ public interface HostListener {
    * closes the sender's connection.
    */
   void onNodeMessage(int senderId, byte[] message);
+
+  /**
+   * Returns the time of a partition's {@code command} in epoch milliseconds, or -1 if losing it
+   * loses nothing.
+   */
+  default long findChangeTime(byte[] command) {
+    return 0;
+  }
+
+  /** Returns the time of the last command that a partition's {@code rows} reflect, or 0. */
+  default long readTime(RowReader rows) {
+    return 0;
+  }
 }

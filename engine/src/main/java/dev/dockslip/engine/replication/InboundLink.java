@@ -141,6 +141,14 @@ final class InboundLink implements PeerConnections.Handler {
           replica.handleMessage(peerId, raft.message());
         }
       }
+      case PeerMessage.UncheckedVote vote -> {
+        PartitionReplica replica = host.findSharedReplica(vote.partition(), peerId);
+        if (replica != null
+            && replica.getLeaderId() == 0
+            && replica.getArchiveCheck().admitUncheckedVote()) {
+          replica.handleMessage(peerId, vote.vote());
+        }
+      }
       case Application application -> listener.onNodeMessage(peerId, application.payload());
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
       case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);

@@ -12,6 +12,7 @@ import dev.dockslip.storage.state.StateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,6 @@ final class LocalReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
 
   private final HostContext host;
-  private final HostListener listener;
 
   /** Orders the blocking work on a group's rows, across successive replicas of that group. */
   private final Map<Integer, Executor> storeExecutors = new HashMap<>();
@@ -40,9 +40,8 @@ final class LocalReplicas {
   /** For each group, the id of the last recovery that this process has started as its source. */
   private final Map<Integer, Integer> startedRecoveryIds = new HashMap<>();
 
-  LocalReplicas(HostContext host, HostListener listener) {
+  LocalReplicas(HostContext host) {
     this.host = host;
-    this.listener = listener;
   }
 
   /** Opens the replicas of the stored placement, which blocks, and finishes earlier deletions. */
@@ -74,7 +73,7 @@ final class LocalReplicas {
       Placement.Partition assignment = host.placement.getGroup(group.id());
       PartitionReplica replica = host.replicas.get(group.id());
       if (!assignment.replicas().contains(host.nodeId)) {
-        removeReplica(assignment);
+        removeReplica(group, assignment);
       } else if (replica != null) {
         replica.setAssignment(assignment);
       }
@@ -184,7 +183,7 @@ final class LocalReplicas {
             group,
             store,
             getStoreExecutor(group.id()),
-            handle -> listener.createStateMachine(group.id(), handle));
+            handle -> host.listener.createStateMachine(group.id(), handle));
     host.replicas.put(group.id(), replica);
     if (isInOtherRecovery(group)) {
       applyRecovery(group, replica, summary);
@@ -253,15 +252,18 @@ final class LocalReplicas {
         : null;
   }
 
-  private void removeReplica(Placement.Partition group) {
+  private void removeReplica(Placement.Partition previous, Placement.Partition group) {
     boolean wasOpening = openings.remove(group.id()) != null;
     PartitionReplica replica = host.replicas.get(group.id());
     if (replica != null) {
-      // The remaining replicas may lack its entries if it has followed no leader of this recovery.
+      // The remaining replicas may lack its entries if it has followed no leader of this recovery,
+      // or if a control group that was rolled back has started another move.
       boolean isRetained =
           getLog(group.id()).getLastIndex() > 0
               && !replica.isInstallingSnapshot()
-              && (!replica.hasFollowedLeader() || isInOtherRecovery(group));
+              && (!replica.hasFollowedLeader()
+                  || isInOtherRecovery(group)
+                  || !isSuccessor(previous, group));
       CopySummary summary = isRetained ? replica.readSummary() : null;
       closeReplica(group.id());
       if (summary != null) {
@@ -280,9 +282,14 @@ final class LocalReplicas {
     deleteData(group.id());
   }
 
+  private static boolean isSuccessor(Placement.Partition earlier, Placement.Partition later) {
+    return later.generation() > earlier.generation()
+        || Set.copyOf(later.getTarget()).equals(Set.copyOf(earlier.getTarget()));
+  }
+
   private void closeReplica(int group) {
     requireNonNull(host.replicas.remove(group)).close();
-    listener.onReplicaClosed(group);
+    host.listener.onReplicaClosed(group);
   }
 
   private void retainCopy(int group, CopySummary summary) {
@@ -303,7 +310,7 @@ final class LocalReplicas {
   }
 
   private CopySummary readSummary(int group, PartitionStore store) {
-    return CopySummary.readSummary(group, getLog(group), store, /* commitIndex= */ 0);
+    return CopySummary.readSummary(host, group, store, /* commitIndex= */ 0);
   }
 
   private PartitionLog getLog(int group) {

@@ -35,6 +35,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final RetainedJournal journal;
   private final RaftNode raft;
 
+  private final ArchiveCheck archiveCheck;
   private final CommitQueue commitQueue;
   private final SnapshotTransfers snapshots;
   private final ReplicaArchiver archiver;
@@ -87,6 +88,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     RaftNode.Options options =
         new RaftNode.Options(
             host.nodeId, partition.replicas().getFirst(), host.environment.random());
+    this.archiveCheck = new ArchiveCheck(host, partition.id());
     RaftTransport transport = new ReplicaTransport(host, partition.id(), this);
     this.raft = new RaftNode(options, storage, transport, checkpoint, host.loop.getNanoTime());
 
@@ -132,6 +134,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     }
     if (raft.isLeader()) {
       catchUp.setLeaderCommitIndex(raft.getCommitIndex());
+    } else if (raft.getLeaderId() == 0 && !raft.isRecovering()) {
+      archiveCheck.tick();
     }
     catchUp.tick(raft.getCommitIndex());
     if (!hasReplayedLog
@@ -217,6 +221,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     raft.handleMessage(host.loop.getNanoTime(), senderId, message);
     if (message instanceof Message.Append append && append.term() == raft.getTerm()) {
       catchUp.setLeaderCommitIndex(append.commitIndex());
+      long commitIndex = raft.getCommitIndex();
+      if (commitIndex >= Math.max(append.commitIndex(), log.getBaseIndex())
+          && log.getTerm(commitIndex) == append.term()) {
+        archiveCheck.markCurrent();
+      }
     }
     scheduleFlush();
   }
@@ -335,6 +344,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return raft.isRecovering();
   }
 
+  ArchiveCheck getArchiveCheck() {
+    return archiveCheck;
+  }
+
   boolean isInstallingSnapshot() {
     return snapshots.isInstalling();
   }
@@ -345,13 +358,15 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   CopySummary readSummary() {
-    return CopySummary.readSummary(partition.id(), log, store, raft.getCommitIndex());
+    return CopySummary.readSummary(host, partition.id(), store, raft.getCommitIndex());
   }
 
   RecoveryMessage.Copy createCopyMessage() {
     RecoveryMessage.CopyStatus status = RecoveryMessage.CopyStatus.VOTING;
     if (host.metadata.getHardState(partition.id()).recovering()) {
       status = RecoveryMessage.CopyStatus.NOT_VOTING;
+    } else if (archiveCheck.isBehindArchive()) {
+      status = RecoveryMessage.CopyStatus.BEHIND_ARCHIVE;
     } else if (announcedTerm != 0 && hasClockBounds) {
       status = RecoveryMessage.CopyStatus.SERVING;
     }
@@ -361,6 +376,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   /** See {@link RaftNode#continueAsSoleVoter}. */
   void continueAsSoleVoter(long term) {
     raft.continueAsSoleVoter(term, target, partition.generation());
+    archiveCheck.markCurrent();
     scheduleFlush();
   }
 
@@ -539,6 +555,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (leadingTerm != 0) {
       LOGGER.info(
           "Node {} leads partition {} in term {}", host.nodeId, partition.id(), leadingTerm);
+      archiveCheck.markCurrent();
       isClockUpdateDue = true;
       listener.onElected(leadingTerm);
     }

@@ -46,7 +46,8 @@ sealed interface PeerMessage {
     JOURNAL_CHUNK,
     RELAYED,
     ROUND_TRIP,
-    ARCHIVED;
+    ARCHIVED,
+    UNCHECKED_VOTE;
 
     private static final Tag[] VALUES = values();
   }
@@ -85,6 +86,9 @@ sealed interface PeerMessage {
 
   /** A message for the receiver's replica of {@code partition}. */
   record Raft(int partition, Message message) implements PeerMessage {}
+
+  /** The vote of a replica that is not current; see {@link ArchiveCheck}. */
+  record UncheckedVote(int partition, Message vote) implements PeerMessage {}
 
   /** A message of {@link ReplicationHost#sendToNode}. */
   record Application(byte[] payload) implements PeerMessage {}
@@ -173,6 +177,9 @@ sealed interface PeerMessage {
       case Raft raft ->
           RaftMessageCodec.writeMessage(
               raft.message(), writer.writeEnum(Tag.RAFT).writeVarint(raft.partition()));
+      case UncheckedVote vote ->
+          RaftMessageCodec.writeMessage(
+              vote.vote(), writer.writeEnum(Tag.UNCHECKED_VOTE).writeVarint(vote.partition()));
       case Application application ->
           writer.writeEnum(Tag.APPLICATION).writeBytes(application.payload());
       case Relayed relayed ->
@@ -222,6 +229,8 @@ sealed interface PeerMessage {
           new HelloResponse(reader.readLong(), reader.readVarint(), DiskPosition.read(reader));
       case PROGRESS -> new Progress(DiskPosition.read(reader));
       case RAFT -> new Raft(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
+      case UNCHECKED_VOTE ->
+          new UncheckedVote(reader.readVarintAsInt(), RaftMessageCodec.readMessage(reader));
       case APPLICATION -> new Application(reader.readBytes());
       case RELAYED ->
           new Relayed(reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBytes());

@@ -23,7 +23,12 @@ final class ReplicaTransport implements RaftTransport {
     if (!replica.isReplicatedOn(nodeId)) {
       return;
     }
-    PeerMessage envelope = new PeerMessage.Raft(group, message);
+    PeerMessage envelope =
+        message instanceof Message.VoteResponse vote
+                && vote.granted()
+                && !replica.getArchiveCheck().isCurrent()
+            ? new PeerMessage.UncheckedVote(group, vote)
+            : new PeerMessage.Raft(group, message);
     if (message instanceof AppendAccepted acceptance && recordAcceptance(acceptance)) {
       host.getOutboundLink(nodeId).sendWithNextFrame(envelope);
     } else {
@@ -34,6 +39,11 @@ final class ReplicaTransport implements RaftTransport {
   @Override
   public boolean isWritable(int nodeId) {
     return replica.isReplicatedOn(nodeId) && host.getOutboundLink(nodeId).checkWritable();
+  }
+
+  @Override
+  public boolean permitsCampaign() {
+    return replica.getArchiveCheck().permitsCampaign();
   }
 
   @Override

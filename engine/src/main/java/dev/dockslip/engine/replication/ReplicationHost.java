@@ -109,10 +109,11 @@ public final class ReplicationHost {
             configuredPlacement,
             maxFormatVersion,
             environment,
+            listener,
             this::acceptConnection,
             this::applyPlacement,
             this::openReplicas);
-    localReplicas = new LocalReplicas(host, listener);
+    localReplicas = new LocalReplicas(host);
     diskMonitor = new DiskMonitor(logStore);
     inboundConnections = new InboundConnections(host, listener);
     seedRotation = new SeedRotation(host, seeds, configuredPlacement);
@@ -300,6 +301,11 @@ public final class ReplicationHost {
             TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong()),
             host.survivorClock.getOffsetNanos(),
             copies);
+  }
+
+  /** Lets the replicas be elected whose {@link ArchiveCheck} cannot reach the store. */
+  public void skipArchiveCheck() {
+    host.replicas.values().forEach(replica -> replica.getArchiveCheck().skipIfUnreachable());
   }
 
   /** See {@link SurvivorClock}. */

@@ -71,6 +71,10 @@ final class WaitReasons {
         return describeVoters(voters);
       }
     }
+    String archiveWait = replica.getArchiveCheck().describeWait();
+    if (archiveWait != null && replica.getLeaderId() == 0 && !replica.isRecovering()) {
+      return archiveWait;
+    }
     if (replica.getLeaderId() == 0) {
       List<Integer> unreachableIds =
           group.replicas().stream().filter(id -> !host.isConnected(id)).sorted().toList();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.storage.state.InMemoryStateStore;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -251,7 +251,7 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
-  void copiedClusterWaitsUntilOperatorTrustsMajority() {
+  void copiedClusterWaitsUntilARecoveryNamesItsSource() {
     startCluster(3, 1);
     commitCommand(1, 10);
     for (TestNode node : nodes) {
@@ -262,13 +262,20 @@ final class DiskLossTest extends ClusterScenario {
     clock.runFor(5_000);
     assertThat(findLeader()).isEmpty();
 
-    for (TestNode node : nodes.subList(1, 3)) {
-      node.crash();
-      LogTrust.trustStore(node.logStore, node.id, placement, Instant.parse("2030-01-01T00:00:00Z"));
-      node.logStore.syncUpTo(node.logStore.getWrittenPosition());
-      node.logStore = node.logStore.reopen();
-      node.start();
-    }
+    ReplicationHost source = getNode(2).host;
+    long bootId = source.answerQuery(new RecoveryMessage.Query(0)).bootId();
+    Placement.Recovery recovery =
+        new Placement.Recovery(
+            1,
+            2,
+            bootId,
+            source.getStatus().getFirst().lastIndex(),
+            getNode(2).logStore.getLog(0).getTerm(source.getStatus().getFirst().lastIndex()));
+    source.offerPlacement(
+        placement
+            .mapGroups(group -> group.id() == 0 ? group.withRecovery(recovery) : group)
+            .withTimelineId(1L << Integer.SIZE)
+            .withVersion(2));
     awaitCommands(List.of(1));
   }
 

@@ -29,6 +29,11 @@ final class RecoveryFormats {
               RecoveryFormats::writeRequest,
               RecoveryFormats::readRequest),
           new MessageFormat<>(
+              107,
+              Request.SkipArchiveCheck.class,
+              (request, writer) -> {},
+              reader -> new Request.SkipArchiveCheck()),
+          new MessageFormat<>(
               230,
               Response.RecoveryPlan.class,
               RecoveryFormats::writePlan,

@@ -378,6 +378,12 @@ public sealed interface Request extends Message {
       long planId)
       implements Request {}
 
+  /**
+   * Lets the node's replicas be elected although the archive cannot be read, until the node
+   * restarts. Answered by {@link Response.Done}.
+   */
+  record SkipArchiveCheck() implements Request {}
+
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}
 

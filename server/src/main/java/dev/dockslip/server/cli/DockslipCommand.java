@@ -56,6 +56,7 @@ public final class DockslipCommand {
           NodeCommands.Bootstrap.class,
           NodeCommands.MarkRestored.class,
           RecoverCommand.class,
+          RecoveryCommands.SkipArchiveCheck.class,
           RecoveryCommands.EnableCalls.class);
 
   @Option(

@@ -1,6 +1,10 @@
 package dev.dockslip.server.cluster;
 
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.RecoveryOptions;
 import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.http.HttpServer;
 import java.io.IOException;
@@ -8,8 +12,10 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
@@ -93,6 +99,37 @@ public final class LocalCluster implements AutoCloseable {
   public void start() {
     try {
       nodes.stream().filter(node -> !node.isAlive()).forEach(LocalNode::start);
+      awaitReady(START_TIMEOUT);
+    } catch (RuntimeException exception) {
+      close();
+      throw exception;
+    }
+  }
+
+  /**
+   * Like {@link #start}, after a majority of the data directories was restored. It runs {@code
+   * dockslip recover --yes} once all nodes respond.
+   */
+  public void startAndRecover() {
+    try {
+      nodes.stream().filter(node -> !node.isAlive()).forEach(LocalNode::start);
+      long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+      RecoveryOptions options =
+          new RecoveryOptions(
+              Set.of(), /* sourceNodeId= */ 0, /* ignoresArchive= */ false, InstantSource.system());
+      try (DockslipClient client =
+          DockslipClient.connect(
+              getClientAddresses(), ClientSettings.DEFAULTS.withRequestTimeout(START_TIMEOUT))) {
+        Response.RecoveryPlan plan =
+            client.getClusterAdmin().recover(options, /* planId= */ 0).join();
+        while (!plan.applied()) {
+          if (System.nanoTime() - deadlineNanos >= 0) {
+            throw new IllegalStateException("the recovery is refused: " + plan.refusals());
+          }
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+          plan = client.getClusterAdmin().recover(options, plan.id()).join();
+        }
+      }
       awaitReady(START_TIMEOUT);
     } catch (RuntimeException exception) {
       close();

@@ -42,20 +42,16 @@ class MemberCommandsTest {
       // With node 3 down, the next commit needs node 4.
       cluster.nodes.getNode(3).kill();
       cluster.runScript("key", Action.RECORD.with("last"));
-      cluster.nodes.close();
-      CommandResult.runCommand(
-              "force-recover", "--config", joiner.getConfigurationFile(), "--lost-nodes", "2,4")
-          .expectError("lost node 4 is not a peer");
-      assertThat(
-              CommandResult.runCommand(
-                      "force-recover",
-                      "--config",
-                      joiner.getConfigurationFile(),
-                      "--lost-nodes",
-                      "2,3")
-                  .expectSuccess())
-          .contains("continue from their newest survivor: [0, 1, 2, 65535]");
-      joiner.start();
+      cluster.nodes.getNode(2).kill();
+      runCommand(joiner, "recover", "--lost-nodes", "2,3,9")
+          .expectError("lost node 9 is not a member");
+      runCommand(joiner, "recover", "--lost-nodes", "2", "--yes")
+          .expectError("nodes [3] do not respond");
+      assertThat(runCommand(joiner, "recover", "--lost-nodes", "2,3").expectSuccess())
+          .contains(
+              "Partition 2 continues from node 4", "nodes [2, 3] are lost", "Nothing was changed");
+      assertThat(runCommand(joiner, "recover", "--lost-nodes", "2,3", "--yes").expectSuccess())
+          .contains("All partitions serve");
 
       assertThat(cluster.readHistory("key")).containsExactly("founded", "moved", "last");
       waitUntil(

@@ -148,7 +148,7 @@ class AsyncCallIdTest extends RecoveryScenario {
     redriveDeadLetter();
 
     restoreNodes(copies, 1, 2, 3);
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     redriveDeadLetter();
   }
 

@@ -130,9 +130,9 @@ class AtMostOnceCallTest extends SimulatedScenario {
     waitUntil("all calls are sent", () -> services.getAttempts().size() == keys.size());
     cluster.getNodes().forEach(SimulatedNode::losePower);
 
-    survivor.forceRecover(lostIds);
     survivor.start();
-    awaitResult(client.getAdmin().enableCalls());
+    recoverCluster(lostIds.toArray(Integer[]::new));
+    enableCalls();
     runFor(Duration.ofSeconds(10));
 
     assertThat(services.getAttempts()).hasSameSizeAs(keys);

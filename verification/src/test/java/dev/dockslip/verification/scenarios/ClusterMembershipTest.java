@@ -10,7 +10,6 @@ import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.control.ClusterSettings;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
@@ -20,7 +19,6 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -279,9 +277,10 @@ class ClusterMembershipTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(1));
     replaceDisks(1, 2);
 
-    assertThat(getNode(3).forceRecover(Set.of(1, 2)).recoveredGroups())
-        .containsExactly(0, 1, Placement.CONTROL_GROUP_ID);
     getNode(3).start();
+    assertThat(recoverCluster().partitions())
+        .map(Response.PartitionRecovery::partition)
+        .containsExactly(0, 1);
     awaitConvergence(_ -> true);
     failOver();
     producer = openProducer(ProducerSettings.named("main"));
@@ -292,7 +291,7 @@ class ClusterMembershipTest extends SimulatedScenario {
     assertThat(claimSubscription()).isGreaterThan(lostConsumerEpoch);
     assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
     assertThat(services.getRequests()).containsExactly("kept", "lost");
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     waitUntil("the call is made", () -> services.getRequests().contains("new"));
     runFor(Duration.ofSeconds(10));
     assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(2));
@@ -309,8 +308,8 @@ class ClusterMembershipTest extends SimulatedScenario {
     processEvent("key", "lost");
     long historyId = claimAndFetchEmits(0, 0).historyId();
     replaceDisks(1, 2);
-    getNode(3).forceRecover(Set.of(1, 2));
     getNode(3).start();
+    recoverCluster();
     awaitConvergence(_ -> true);
     producer = openProducer(ProducerSettings.named("main"));
     processEvent("key", "new");

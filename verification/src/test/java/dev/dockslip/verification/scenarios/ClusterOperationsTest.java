@@ -257,9 +257,9 @@ class ClusterOperationsTest extends SimulatedScenario {
 
     for (SimulatedNode node : cluster.getNodes()) {
       node.replaceStorage(backups.get(node.getId() - 1));
-      node.trustStorage();
+      node.start();
     }
-    restartAllNodes(Duration.ofSeconds(1));
+    recoverCluster();
     runFor(CONVERGENCE_TIME);
 
     assertThat(client.getPlacement().members().get(2).state()).isEqualTo(MemberState.ACTIVE);

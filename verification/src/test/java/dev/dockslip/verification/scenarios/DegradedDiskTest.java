@@ -8,7 +8,6 @@ import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Elections and moves while one node's disk is slow or low on space. */
@@ -50,7 +49,10 @@ class DegradedDiskTest extends SimulatedScenario {
     submitEventsFor(CONVERGENCE_TIME);
     List.of(1, 2, 4).forEach(nodeId -> getNode(nodeId).kill());
 
-    assertThat(getNode(2).forceRecover(Set.of(1, 3, 4)).recoveredGroups()).contains(0);
+    getNode(2).start();
+    recoverCluster(1, 3, 4);
+
+    assertThat(cluster.findLeader(0)).contains(getNode(2));
   }
 
   @Test

@@ -8,12 +8,9 @@ import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores of nodes 4 to 6 from copies that predate the move of their partitions to 7 to 9. */
 class FormerReplicaRestoreTest extends RecoveryScenario {
@@ -44,49 +41,33 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     IntStream.rangeClosed(4, 9).forEach(id -> getNode(id).losePower());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newestCopyServesAfterTheLossOfAllNewReplicas(boolean startsNewestLast) {
+  @Test
+  void newestCopyServesAfterTheLossOfAllNewReplicas() {
     startEmptyNewNodes();
+    startCopies(copies, 4, 5);
+    assertThat(createOperator().recover().applied()).as("recovery without node 6").isFalse();
+    startCopies(copies, 6);
+    assertThat(listLeaderlessPartitions()).isNotEmpty();
 
-    if (startsNewestLast) {
-      restoreNodes(copies, 4, 5);
-      restoreNodes(copies, 6);
-    } else {
-      restoreNodes(copies, 4, 5, 6);
-    }
+    recoverCluster();
 
     assertMinEventCount(2);
   }
 
   @Test
   void copiesSurviveARestartWhileTheNewReplicasAreDown() {
-    restoreNodes(copies, 4, 5, 6);
+    startCopies(copies, 4, 5, 6);
     List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
     startNodes(4, 5, 6);
-
     startEmptyNewNodes();
-
-    assertMinEventCount(2);
-  }
-
-  @Test
-  void copiesThatStartUntrustedWaitForTheCommand() {
-    startEmptyNewNodes();
-    List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(copies.get(id - 1)));
-    startNodes(4, 5, 6);
-    assertThat(listLeaderlessPartitions()).isNotEmpty();
-
-    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
-    List.of(4, 5, 6).forEach(id -> getNode(id).trustStorage());
-    startNodes(4, 5, 6);
+    recoverCluster();
 
     assertMinEventCount(2);
   }
 
   @Test
   void copiesYieldToIntactNewReplicasThatStartLater() {
-    restoreNodes(copies, 4, 5, 6);
+    startCopies(copies, 4, 5, 6);
     getNode(7).replaceStorage(NodeStorage.createEmpty(simulator));
     startNodes(7);
 
@@ -98,39 +79,36 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  void soleIntactNewReplicaIsToldToForceARecovery() {
+  void soleIntactNewReplicaIsToldToRecover() {
     List.of(7, 8).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
     startNodes(7, 8, 9);
-    restoreNodes(copies, 4, 5, 6);
+    startCopies(copies, 4, 5, 6);
     assertThat(readStatus().nodes().get(6).waitReasons().toString())
-        .contains("force-recover")
+        .contains("dockslip recover")
         .doesNotContain("do not respond");
 
-    getNode(9).losePower();
-    getNode(9).forceRecover(Set.of(7, 8));
-    startNodes(9);
+    recoverCluster();
 
     assertMinEventCount(3);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newestCopyOutlastsARecoveryWithoutIt(boolean isTrusted) {
+  @Test
+  void newestCopyOutlastsARecoveryWithoutIt() {
     recoverWithoutNode6();
     getNode(6).replaceStorage(copies.get(5));
-    if (isTrusted) {
-      getNode(6).trustStorage();
-    }
+
     startNodes(6);
 
     assertThat(readWaitReasons(6)).as("wait reasons").contains("may lack");
-    assertCopyOfNode6Serves();
+    startEmptyNewNodes();
+    applyRecovery(createOperator().setSourceNode(6));
+    assertMinEventCount(2);
   }
 
   @Test
   void moveDoesNotOverwriteACopyThatARecoveryHasMissed() {
     recoverWithoutNode6();
-    restoreNodes(copies, 6);
+    startCopies(copies, 6);
     awaitResult(client.getClusterAdmin().setMemberState(6, Placement.MemberState.ACTIVE));
     awaitResult(client.getClusterAdmin().setMemberState(7, Placement.MemberState.DRAINING));
     runFor(Duration.ofSeconds(30));
@@ -146,27 +124,11 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
   }
 
   @Test
-  void outdatedResponseOfAnEmptyReplicaStartsNoRecovery() {
-    NodeStorage intactStorage = getNode(7).getStorage();
-    NEW_NODE_IDS.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
-    startNodes(7);
-    restoreNodes(copies, 4, 5, 6);
-    getNode(7).replaceStorage(intactStorage);
-    runFor(Duration.ofSeconds(10));
-
-    startNodes(8, 9);
-
-    assertThat(cluster.findNewestPlacement().listGroups())
-        .as("moving groups")
-        .noneMatch(Placement.Partition::isMoving);
-  }
-
-  @Test
   void copyOfARemovedNodeReportsTheRemoval() {
     startNodes(7, 8, 9);
     awaitResult(client.getClusterAdmin().setMemberState(6, Placement.MemberState.REMOVED));
 
-    restoreNodes(copies, 6);
+    startCopies(copies, 6);
 
     assertThat(readWaitReasons(6)).as("wait reasons").contains("node 6 was removed");
   }
@@ -177,18 +139,6 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     getNode(6).replaceStorage(NodeStorage.createEmpty(simulator));
     startNodes(6);
     assertMinEventCount(1);
-  }
-
-  /** Follows "Two histories" in docs/cluster.md. */
-  private void assertCopyOfNode6Serves() {
-    getNode(6).losePower();
-    startEmptyNewNodes();
-    getNode(6).trustStorage();
-    startNodes(6);
-    getNode(6).losePower();
-    getNode(6).forceRecover(Set.of(4, 5, 7, 8, 9));
-    startNodes(6);
-    assertMinEventCount(2);
   }
 
   private String readWaitReasons(int nodeId) {

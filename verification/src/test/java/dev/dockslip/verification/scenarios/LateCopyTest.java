@@ -3,21 +3,17 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.raft.Terms;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 starts with a copy, after a recovery from node 3 that listed it as lost. */
 class LateCopyTest extends RecoveryScenario {
-  private static final int METADATA_VERSION = 1;
+
   private static final int FILLER_EVENT_BYTES = 32 << 10;
 
   /** These have one event. */
@@ -28,14 +24,14 @@ class LateCopyTest extends RecoveryScenario {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
-  void newerCopyStaysIntact(boolean isTrusted, boolean exceedsRetention) {
+  void newerCopyStaysIntact(boolean isSnapshot, boolean exceedsRetention) {
     startClusterAndCopy();
     recoverFromNode3(olderCopies);
     if (exceedsRetention) {
       exceedLogRetention();
     }
 
-    assertNewerCopyStaysIntact(isTrusted);
+    assertNewerCopyStaysIntact(isSnapshot);
   }
 
   @Test
@@ -43,7 +39,7 @@ class LateCopyTest extends RecoveryScenario {
     startClusterAndCopy();
     recoverTwiceAndElectNode2(olderCopies);
 
-    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+    assertNewerCopyStaysIntact(/* isSnapshot= */ false);
   }
 
   @Test
@@ -52,29 +48,7 @@ class LateCopyTest extends RecoveryScenario {
     recoverTwiceAndElectNode2(olderCopies);
     deleteLogAndElectNode2();
 
-    assertNewerCopyStaysIntact(/* isTrusted= */ false);
-  }
-
-  /** Such a leader answers a query for the recovery point with its last entry. */
-  @Test
-  void newerCopyStaysIntactIfTheLeaderLacksTheRecoveryPoint() {
-    startClusterAndCopy();
-    recoverFromNode3(olderCopies);
-    exceedLogRetention();
-    long term = getNode(3).getLeadingTerm(0);
-    long lastIndex = getNode(3).getStatus().getFirst().lastIndex();
-    getNode(3).kill();
-    getNode(3)
-        .putLogMetadata(
-            "replication/recovery-point/0/" + Terms.getRecoveryId(term),
-            new ByteWriter()
-                .writeByte(METADATA_VERSION)
-                .writeVarint(lastIndex)
-                .writeVarint(term)
-                .toByteArray());
-    startNodes(3);
-
-    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+    assertNewerCopyStaysIntact(/* isSnapshot= */ false);
   }
 
   /** The first conflicting entry is then one from before the recovery. */
@@ -89,13 +63,13 @@ class LateCopyTest extends RecoveryScenario {
     var _ = submitEvent("other", "uncommitted");
     runFor(Duration.ofSeconds(1));
     getNode(3).kill();
-    olderCopies = copyStorages(NodeStorage::copyFiles);
+    olderCopies = copyStorages(NodeStorage::takeSnapshot);
     startNodes(1, 2);
     processAndWait("second");
-    newerCopies = copyStorages(NodeStorage::copyFiles);
+    newerCopies = copyStorages(NodeStorage::takeSnapshot);
     recoverFromNode3(olderCopies);
 
-    assertNewerCopyStaysIntact(/* isTrusted= */ false);
+    assertNewerCopyStaysIntact(/* isSnapshot= */ false);
   }
 
   @ParameterizedTest
@@ -103,14 +77,14 @@ class LateCopyTest extends RecoveryScenario {
     "false, false, false", "false, false, true", "false, true, false", "false, true, true",
     "true, false, false", "true, false, true", "true, true, false", "true, true, true"
   })
-  void olderOrEqualCopyRejoins(boolean isEqual, boolean isTrusted, boolean exceedsRetention) {
+  void olderOrEqualCopyRejoins(boolean isEqual, boolean isSnapshot, boolean exceedsRetention) {
     startClusterAndCopy();
     recoverFromNode3(newerCopies);
     if (exceedsRetention) {
       exceedLogRetention();
     }
 
-    assertCopyRejoins(isEqual ? newerCopies : olderCopies, isTrusted);
+    assertCopyRejoins(isEqual ? newerCopies : olderCopies, isSnapshot);
   }
 
   @Test
@@ -118,7 +92,7 @@ class LateCopyTest extends RecoveryScenario {
     startClusterAndCopy();
     recoverTwiceAndElectNode2(newerCopies);
 
-    assertCopyRejoins(newerCopies, /* isTrusted= */ false);
+    assertCopyRejoins(newerCopies, /* isSnapshot= */ false);
   }
 
   @Test
@@ -127,52 +101,62 @@ class LateCopyTest extends RecoveryScenario {
     recoverTwiceAndElectNode2(newerCopies);
     deleteLogAndElectNode2();
 
-    assertCopyRejoins(newerCopies, /* isTrusted= */ false);
+    assertCopyRejoins(newerCopies, /* isSnapshot= */ false);
   }
 
-  @Test
-  @ExpectedFailure(bugs = "ELECT-F3", message = "node 1 has joined")
-  void copyRejoinsIfItsNewerEntriesHoldNoEvent() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyRejoinsIfItsNewerEntriesHoldNoEvent(boolean isSnapshot) {
     startClusterAndCopy();
     assertThat(readCountWithNewClient()).isEqualTo(2);
     transferLeadershipTo(findLeader().getId() % 3 + 1);
-    List<NodeStorage> copiesAfterTransfer = copyStorages(NodeStorage::copyFiles);
+    List<NodeStorage> copiesAfterTransfer = copyStorages(NodeStorage::takeSnapshot);
     recoverFromNode3(newerCopies);
 
-    restoreNode1(copiesAfterTransfer, /* isTrusted= */ false);
-    getNode(1)
-        .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
-    startNodes(1, 2);
+    assertCopyRejoins(copiesAfterTransfer, isSnapshot);
+  }
 
-    assertThat(getNode(1).isRunning()).as("node 1 has joined").isTrue();
+  @Test
+  void runningReplicaRejoinsIfItsNewerCommitsHoldNoEvent() {
+    startClusterAndCopy();
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+    transferLeadershipTo(findLeader().getId() % 3 + 1);
+    getNode(1).pause();
+    clearNodes(2);
+    startCopies(newerCopies, 3);
+    recoverCluster(1, 2);
+
+    getNode(1).resume();
+    startNodes(2);
+
+    waitUntilReady();
+    transferLeadershipTo(1);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
   private void startClusterAndCopy() {
     startsConsumer = false;
     startCluster();
     processAndWait("first");
-    olderCopies = copyStorages(NodeStorage::copyFiles);
+    olderCopies = copyStorages(NodeStorage::takeSnapshot);
     processAndWait("second");
-    newerCopies = copyStorages(NodeStorage::copyFiles);
+    newerCopies = copyStorages(NodeStorage::takeSnapshot);
   }
 
   private void recoverFromNode3(List<NodeStorage> copies) {
-    getNode(3).replaceStorage(copies.get(2));
-    recoverFromNode(getNode(3), List.of(1, 2));
+    getNode(3).replaceStorage(copies.get(2).copyFiles());
+    recoverFromNode3();
   }
 
-  private void recoverFromNode(SimulatedNode survivor, List<Integer> lostIds) {
-    lostIds.forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
-    survivor.kill();
-    survivor.trustStorage();
-    survivor.forceRecover(Set.copyOf(lostIds));
-    startNodes(survivor.getId());
+  private void recoverFromNode3() {
+    clearNodes(1, 2);
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 3);
   }
 
   /** Node 2 gets a snapshot, so its log has never held the first entry of either recovery. */
   private void recoverTwiceAndElectNode2(List<NodeStorage> copies) {
     recoverFromNode3(copies);
-    recoverFromNode(getNode(3), List.of(1, 2));
+    recoverFromNode3();
     exceedLogRetention();
     startNodes(2);
     List.of(2, 3).forEach(id -> getNode(id).losePower());
@@ -212,16 +196,13 @@ class LateCopyTest extends RecoveryScenario {
     }
   }
 
-  private void restoreNode1(List<NodeStorage> copies, boolean isTrusted) {
-    getNode(1).replaceStorage(copies.getFirst());
-    if (isTrusted) {
-      getNode(1).trustStorage();
-    }
+  private void restoreNode1(List<NodeStorage> copies, boolean isSnapshot) {
+    getNode(1).replaceStorage(isSnapshot ? copies.getFirst() : copies.getFirst().copyFiles());
   }
 
-  private void assertCopyRejoins(List<NodeStorage> copies, boolean isTrusted) {
+  private void assertCopyRejoins(List<NodeStorage> copies, boolean isSnapshot) {
     int expectedCount = readCountWithNewClient();
-    restoreNode1(copies, isTrusted);
+    restoreNode1(copies, isSnapshot);
     startNodes(1, 2);
 
     waitUntilReady();
@@ -229,20 +210,19 @@ class LateCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isEqualTo(expectedCount);
   }
 
-  /** Starts the copy twice, and then keeps its history as docs/cluster.md describes. */
-  private void assertNewerCopyStaysIntact(boolean isTrusted) {
-    restoreNode1(newerCopies, isTrusted);
-    boolean hasJoined = false;
+  /** Starts the copy twice, and then continues from it. */
+  private void assertNewerCopyStaysIntact(boolean isSnapshot) {
+    restoreNode1(newerCopies, isSnapshot);
     for (int startCount = 0; startCount < 2; startCount++) {
-      getNode(1)
-          .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+      getNode(1).losePower();
       startNodes(1, 2);
-      hasJoined |= getNode(1).isRunning();
+      assertThat(describeWaits(1)).contains("may lack its events");
+      assertThat(getNode(1).isReady()).as("node 1 has joined").isFalse();
+      assertThat(readCountWithNewClient()).as("events in the running history").isOne();
     }
 
-    recoverFromNode(getNode(1), List.of(2, 3));
+    applyRecovery(createOperator().setSourceNode(1));
 
     assertThat(readCountWithNewClient()).as("events in the copy").isEqualTo(2);
-    assertThat(hasJoined).as("node 1 has joined").isFalse();
   }
 }

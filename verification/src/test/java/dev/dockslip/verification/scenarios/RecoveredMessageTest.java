@@ -60,7 +60,7 @@ class RecoveredMessageTest extends RecoveryScenario {
     sendMessage("new");
     startNodes(4, 5, 6);
 
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
 
     waitUntil("all messages arrive", () -> receivedMessages.size() >= backlog.size() + 2);
     assertThat(receivedMessages.indexOf("new")).isEqualTo(backlog.size() + 1);
@@ -73,7 +73,7 @@ class RecoveredMessageTest extends RecoveryScenario {
     sendMessage("lost");
     receivedMessages.remove("lost");
     restoreNodes(copies, 4, 5, 6);
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
 
     sendMessage("new");
 

@@ -16,13 +16,44 @@ abstract class RecoveryScenario extends SimulatedScenario {
     return cluster.getNodes().stream().map(SimulatedNode::getStorage).map(copier).toList();
   }
 
+  /** Starts copies, and recovers. The nodes that do not run count as lost. */
   void restoreNodes(List<NodeStorage> copies, int... nodeIds) {
+    startCopies(copies, nodeIds);
+    recoverCluster(listStoppedNodeIds());
+  }
+
+  void startCopies(List<NodeStorage> copies, int... nodeIds) {
     for (int nodeId : nodeIds) {
       getNode(nodeId).replaceStorage(copies.get(nodeId - 1).copyFiles());
-      getNode(nodeId).trustStorage();
-      runFor(Duration.ofMillis(20));
     }
     startNodes(nodeIds);
+  }
+
+  /** Stops the nodes, and gives them empty disks. */
+  void clearNodes(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).replaceStorage(NodeStorage.createEmpty(simulator));
+    }
+  }
+
+  void stopAllNodes() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+  }
+
+  Integer[] listStoppedNodeIds() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.isRunning())
+        .map(SimulatedNode::getId)
+        .filter(id -> cluster.findNewestPlacement().findMember(id) != null)
+        .toArray(Integer[]::new);
+  }
+
+  String describeWaits(int nodeId) {
+    return String.join("\n", getNode(nodeId).listWaitReasons());
+  }
+
+  boolean areCallsSuspended() {
+    return readStatus().groups().getFirst().status().callsSuspended();
   }
 
   void startNodes(int... nodeIds) {

@@ -10,7 +10,6 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,13 +42,14 @@ class RestoreTest extends RecoveryScenario {
     setClockOffsets(Duration.ofDays(clockOffsetDays));
 
     for (String event : createNames("after restore ", 3)) {
-      restoreNodes(copies, 1, 2, 3);
+      startCopies(copies, 1, 2, 3);
+      applyRecovery(createOperator().setClockOffset(Duration.ofDays(clockOffsetDays)));
       processAndWait(event);
 
       assertThat(readCount("key")).isEqualTo(2);
       assertThat(readPartitionStatus().invocationCount()).isEqualTo(3);
       assertThat(services.getRequests()).doesNotContain(event);
-      awaitResult(client.getAdmin().enableCalls());
+      enableCalls();
       waitUntil("the call is made", () -> services.getRequests().contains(event));
       producerEpochs.add(allocateProducerEpoch());
       consumerEpochs.add(
@@ -71,18 +71,24 @@ class RestoreTest extends RecoveryScenario {
     List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
     processAndWait("only in the newest copy");
     getNode(3).replaceStorage(getNode(3).getStorage().copyFiles());
-    getNode(3).trustStorage();
 
-    restoreNodes(oldCopies, 1, 2);
+    startCopies(oldCopies, 1, 2);
+    Response.RecoveryPlan refused = createOperator().recover();
+    assertThat(refused.applied()).isFalse();
+    assertThat(refused.refusals())
+        .singleElement()
+        .asString()
+        .contains("nodes [3] do not respond, and may hold newer data");
+    runFor(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(0)).isEmpty();
+    startNodes(3);
 
-    assertThat(readWaitReasons(1)).contains("nodes [3] do not respond, and may hold newer data");
-    getNode(3).start();
-    waitUntilReady();
+    assertThat(recoverCluster().partitions().getFirst().sourceNodeId()).isEqualTo(3);
     assertThat(readCount("key")).isEqualTo(2);
   }
 
   @Test
-  void intactReplicaWinsAgainstTrustedOldCopies() {
+  void intactReplicaWinsAgainstOldCopies() {
     List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
     processAndWait("only in the intact replica");
 
@@ -94,63 +100,35 @@ class RestoreTest extends RecoveryScenario {
   }
 
   @Test
-  void newerCopyThatIsNotTrustedIsNotOverwritten() {
-    List<NodeStorage> oldCopies = copyStorages(NodeStorage::copyFiles);
-    processAndWait("only in the newest copy");
-    getNode(3).replaceStorage(getNode(3).getStorage().copyFiles());
-    getNode(3).start();
-
-    restoreNodes(oldCopies, 1, 2);
-
-    assertThat(cluster.findLeader(0)).isEmpty();
-    assertThat(readWaitReasons(1)).contains("nodes [3] hold newer data");
-    getNode(3).replaceStorage(NodeStorage.createEmpty(simulator));
-    getNode(3).start();
-    waitUntilReady();
-    assertThat(readCount("key")).isEqualTo(1);
-  }
-
-  @Test
-  void forcedRecoveryContinuesARestoreWithoutALostNode() {
+  void recoveryContinuesWithoutALostNode() {
     getNode(3).losePower();
-    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2);
 
-    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
-      node.kill();
-      node.forceRecover(Set.of(3));
-      node.start();
-    }
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2);
 
     assertThat(readCount("key")).isEqualTo(1);
     assertThat(areCallsSuspended()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void forcedRecoveryContinuesFromTheNewestSurvivor(boolean haveSurvivorsConnected) {
+  @Test
+  void recoveryContinuesFromTheNewestSurvivor() {
     NodeStorage oldCopy = getNode(1).getStorage().copyFiles();
     processAndWait("only on node 2");
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+    stopAllNodes();
     getNode(1).replaceStorage(oldCopy);
-    getNode(1).trustStorage();
-    if (haveSurvivorsConnected) {
-      startNodes(1, 2);
-    }
+    startNodes(1, 2);
 
-    recoverWithoutNode3();
+    recoverCluster(3);
 
     assertThat(readCount("key")).isEqualTo(2);
     assertThat(areCallsSuspended()).isTrue();
   }
 
   @Test
-  void forcedRecoveryKeepsTheOnlyCopyIfTheOtherSurvivorIsEmpty() {
+  void recoveryKeepsTheOnlyCopyIfTheOtherSurvivorIsEmpty() {
     cluster.getNodes().forEach(SimulatedNode::losePower);
     getNode(1).replaceStorage(NodeStorage.createEmpty(simulator));
     getNode(1).start();
     restoreNodes(copyStorages(NodeStorage::copyFiles), 2);
-
-    recoverWithoutNode3();
 
     assertThat(readCount("key")).isEqualTo(1);
   }
@@ -159,22 +137,21 @@ class RestoreTest extends RecoveryScenario {
   void restoreGetsARecoveryIdAboveThatOfAnEarlierOneWithAFastClock() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     cluster.getNodes().forEach(SimulatedNode::losePower);
-    getNode(3).setClockOffset(Duration.ofHours(1).toNanos());
-    getNode(3).trustStorage();
-    getNode(3).setClockOffset(0);
     getNode(3).start();
-    restoreNodes(copies, 1, 2);
-    awaitResult(client.getAdmin().enableCalls());
+    startCopies(copies, 1, 2);
+    applyRecovery(createOperator().setClockOffset(Duration.ofHours(1)));
+    enableCalls();
     runFor(Duration.ofSeconds(1));
     getNode(3).losePower();
     processAndWait("lost");
 
-    restoreNodes(copies, 1, 2);
+    startCopies(copies, 1, 2);
     startNodes(3);
+    recoverCluster();
     processAndWait("new");
 
     assertThat(services.getRequests()).containsExactly("kept", "lost");
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     waitUntil("the call is made", () -> services.getRequests().contains("new"));
     assertThat(services.getCallIds()).hasSize(3);
   }
@@ -200,16 +177,18 @@ class RestoreTest extends RecoveryScenario {
   }
 
   @Test
-  void trustedBlockLevelSnapshotsReuseNoCallId() {
+  void markedBlockLevelSnapshotsReuseNoCallId() {
     List<NodeStorage> snapshots = copyStorages(NodeStorage::takeSnapshot);
     processAndWait("lost");
     for (SimulatedNode node : cluster.getNodes()) {
       node.replaceStorage(snapshots.get(node.getId() - 1));
-      node.trustStorage();
+      node.markRestored();
     }
-    cluster.getNodes().forEach(SimulatedNode::start);
+    startNodes(1, 2, 3);
+    assertThat(cluster.findLeader(0)).isEmpty();
+    recoverCluster();
 
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     processAndWait("new");
 
     assertThat(services.getCallIds()).hasSize(3);
@@ -249,16 +228,7 @@ class RestoreTest extends RecoveryScenario {
         .contains(
             "is a copy",
             "partitions [0] and the control group: nodes [1, 2] are a majority",
-            "trust-data-directory");
-  }
-
-  private void recoverWithoutNode3() {
-    for (SimulatedNode node : List.of(getNode(1), getNode(2))) {
-      node.kill();
-      node.forceRecover(Set.of(3));
-    }
-    startNodes(1);
-    startNodes(2);
+            "dockslip recover");
   }
 
   private long allocateProducerEpoch() {
@@ -266,10 +236,6 @@ class RestoreTest extends RecoveryScenario {
     connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1, /* ephemeral= */ true));
     runFor(Duration.ofSeconds(1));
     return ((Response.ProducerOpened) connection.getUnreadResponses().iterator().next()).epoch();
-  }
-
-  private boolean areCallsSuspended() {
-    return readStatus().groups().getFirst().status().callsSuspended();
   }
 
   private String readWaitReasons(int nodeId) {

@@ -98,7 +98,7 @@ class RestoredInvocationTest extends RecoveryScenario {
     assertThat(services.getAttempts()).hasSize(1);
 
     restoreNodes(copies, 1, 2, 3);
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     resumeInvocation();
   }
 

@@ -374,9 +374,9 @@ class ResumePositionTest extends SimulatedScenario {
     List<SimulatedNode> nodes = cluster.getNodes().subList(0, copies.size());
     for (SimulatedNode node : nodes) {
       node.replaceStorage(copies.get(node.getId() - 1));
-      node.trustStorage();
     }
     nodes.forEach(SimulatedNode::start);
+    recoverCluster();
     waitUntilReady();
   }
 }

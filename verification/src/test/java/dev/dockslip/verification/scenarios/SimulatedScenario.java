@@ -29,10 +29,12 @@ import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.recovery.SimulatedOperator;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -134,7 +136,9 @@ abstract class SimulatedScenario {
             services,
             archive);
     nodeConfigurer.run();
-    waitUntilReady();
+    waitUntil(
+        "the running nodes are ready",
+        () -> cluster.getNodes().stream().allMatch(node -> node.isReady() || !node.isRunning()));
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
     producer = openProducer(ProducerSettings.named("main"));
     if (startsConsumer) {
@@ -247,6 +251,27 @@ abstract class SimulatedScenario {
     runFor(outage);
     cluster.getNodes().forEach(SimulatedNode::start);
     waitUntilReady();
+  }
+
+  SimulatedOperator createOperator(Integer... lostIds) {
+    return new SimulatedOperator(cluster).setLostNodes(Set.of(lostIds));
+  }
+
+  /** Runs {@code dockslip recover --yes}, and leaves time for the replicas to catch up. */
+  Response.RecoveryPlan recoverCluster(Integer... lostIds) {
+    return applyRecovery(createOperator(lostIds));
+  }
+
+  Response.RecoveryPlan applyRecovery(SimulatedOperator operator) {
+    Response.RecoveryPlan plan = operator.recover();
+    assertThat(plan.applied()).as("%s is applied", plan).isTrue();
+    runFor(Duration.ofSeconds(10));
+    return plan;
+  }
+
+  /** Runs {@code dockslip enable-calls}, and accepts the loss. */
+  void enableCalls() {
+    awaitResult(client.getAdmin().enableCalls());
   }
 
   /** Sets all wall clocks {@code offset} ahead, which spares simulating an idle period. */

@@ -1,128 +1,170 @@
 package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Restores of node 3, while nodes 1 and 2 are empty or lost. */
+/** Recoveries from node 3, while nodes 1 and 2 are empty or lost. */
 class SoleCopyTest extends RecoveryScenario {
   private List<NodeStorage> copies;
+  private Instant firstEventTime;
 
   @BeforeEach
   void copyAfterFirstEvent() {
     startsConsumer = false;
     startCluster();
+    runFor(Duration.ofSeconds(10));
+    firstEventTime = getTrueTime();
     processAndWait("first");
     copies = copyStorages(NodeStorage::copyFiles);
   }
 
   @Test
-  void trustedCopyBesideEmptyReplicasNeedsAForcedRecovery() {
-    clearNodes1And2();
+  void planNamesTheSourceAndChangesNothing() {
+    startSoleCopy();
 
-    restoreNodes(copies, 3);
-    startNodes(1, 2);
-    assertThat(cluster.findLeader(0)).as("leader without a forced recovery").isEmpty();
-    getNode(3).losePower();
-    getNode(3).forceRecover(Set.of(1, 2));
-    startNodes(3);
+    Response.RecoveryPlan plan = createOperator().createPlan();
+    runFor(Duration.ofSeconds(10));
 
-    assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
+    Response.PartitionRecovery recovery = plan.partitions().getFirst();
+    assertThat(recovery.sourceNodeId()).isEqualTo(3);
+    assertThat(recovery.lostNodeIds()).containsExactly(1, 2);
+    assertThat(Instant.ofEpochMilli(recovery.lastEntryTime()))
+        .isBetween(firstEventTime.minusSeconds(1), firstEventTime.plusSeconds(5));
+    assertThat(plan.applied()).isFalse();
+    assertThat(cluster.findLeader(0)).as("leader without a recovery").isEmpty();
+
+    assertThat(createOperator().applyPlan(plan.id()).applied()).isTrue();
     waitUntilReady();
     assertThat(readCountWithNewClient()).isOne();
   }
 
   @Test
-  void trustedCopyWaitsForAnEmptyReplicaThatHasStoppedForItsRestore() {
+  void planIsRefusedOnceANewerCopyRuns() {
     processAndWait("second");
     List<NodeStorage> newerCopies = copyStorages(NodeStorage::copyFiles);
-    clearNodes1And2();
-    restoreNodes(copies, 3);
-    startNodes(1);
-    getNode(1).losePower();
-    runFor(Duration.ofSeconds(5));
-    startNodes(2);
+    startSoleCopy();
+    long planId = createOperator().createPlan().id();
+    startCopies(newerCopies, 1);
 
-    restoreNodes(newerCopies, 1);
+    assertThat(createOperator().applyPlan(planId).applied()).isFalse();
 
+    recoverCluster();
     assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copyThatMissedTheElectionDoesNotReuseItsRecoveryId(boolean restarts) {
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.replaceStorage(copies.get(node.getId() - 1));
-      node.trustStorage();
-    }
-    cluster.getNodes().forEach(SimulatedNode::start);
-    runFor(Duration.ofSeconds(2));
-    List<String> otherHosts = List.of(getNode(1).getHost(), getNode(2).getHost());
-    otherHosts.forEach(host -> cluster.getNetwork().blockLink(host, getNode(3).getHost()));
-    runFor(Duration.ofSeconds(10));
-    assertThat(cluster.findLeader(0)).isPresent();
-    if (restarts) {
-      getNode(3).losePower();
-    }
-    clearNodes1And2();
+  @Test
+  void repeatedCommandChangesNothing() {
+    startSoleCopy();
+    long planId = recoverCluster().id();
+    enableCalls();
+    long timelineId = cluster.findNewestPlacement().timelineId();
 
-    otherHosts.forEach(host -> cluster.getNetwork().unblockLink(host, getNode(3).getHost()));
-    startNodes(1, 2, 3);
+    assertThat(createOperator().applyPlan(planId).applied()).isFalse();
+    assertThat(recoverCluster().partitions()).isEmpty();
 
-    assertThat(cluster.findLeader(0)).as("second leader of one recovery").isEmpty();
+    assertThat(timelineId).isNotEqualTo(Placement.FOUNDING_TIMELINE_ID);
+    assertThat(cluster.findNewestPlacement().timelineId()).isEqualTo(timelineId);
+    assertThat(areCallsSuspended()).isFalse();
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void trustAfterAForcedRecoveryKeepsTheLostNodes(boolean startsBetweenCommands) {
-    clearNodes1And2();
-    getNode(3).replaceStorage(copies.get(2));
+  @CsvSource({
+    "1, 0", "2, 0", "3, 0", "1, 2", "3, 2", "3, 20", "2, 400", "3, 400", "2, 550", "3, 550",
+    "2, 700", "3, 700", "2, 900", "3, 900"
+  })
+  void commandCompletesARecoveryThatAPowerLossInterrupted(int nodeId, int delayMillis) {
+    startSoleCopy();
+    assertThat(createOperator().recover().applied()).isTrue();
+    runFor(Duration.ofMillis(delayMillis));
+    getNode(nodeId).losePower();
+    runFor(Duration.ofSeconds(1));
+    startNodes(nodeId);
 
-    getNode(3).forceRecover(Set.of(1, 2));
-    trustAndStartNode3(startsBetweenCommands);
+    recoverCluster();
 
-    assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
+    waitUntilReady();
     assertThat(readCountWithNewClient()).isOne();
+    assertThat(areCallsSuspended()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lostNodesInABackupAreNotExcludedFromALaterRestore(boolean startsUntrusted) {
-    clearNodes1And2();
-    getNode(3).losePower();
-    getNode(3).forceRecover(Set.of(1, 2));
-    NodeStorage olderCopy = getNode(3).getStorage().copyFiles();
-    startNodes(1, 2, 3);
-    processAndWait("second");
-    List<NodeStorage> newerCopies = copyStorages(NodeStorage::copyFiles);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+  @Test
+  void firstAcknowledgementWaitsForAMajorityOfTheRunningReplicas() {
+    startSoleCopy();
+    List.of(1, 2).forEach(id -> getNode(id).stallDisk(Duration.ofSeconds(8).toNanos()));
+    assertThat(createOperator().recover().applied()).isTrue();
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent("key", "second");
 
-    getNode(3).replaceStorage(olderCopy);
-    trustAndStartNode3(startsUntrusted);
-    restoreNodes(newerCopies, 1, 2);
+    clearNodes(3);
+    startNodes(3);
+    recoverCluster();
 
     assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
-  private void clearNodes1And2() {
-    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
+  @Test
+  void backupOfTheSourceDoesNotStartItsRecoveryAgain() {
+    startSoleCopy();
+    NodeStorage snapshot = getNode(3).getStorage().takeSnapshot();
+    recoverCluster();
+    processAndWait("second");
+
+    getNode(3).replaceStorage(snapshot);
+    startNodes(3);
+
+    waitUntilReady();
+    processAndWait("third");
+    assertThat(readCountWithNewClient()).isEqualTo(3);
+    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0)).hasSize(1);
   }
 
-  private void trustAndStartNode3(boolean startsUntrusted) {
-    if (startsUntrusted) {
-      startNodes(3);
-      assertThat(cluster.findLeader(0)).as("leader of an untrusted copy").isEmpty();
-      getNode(3).losePower();
-    }
-    getNode(3).trustStorage();
+  @Test
+  void nodesThatWereLostAtTheTimeOfABackupArePolledAgain() {
+    clearNodes(1, 2);
+    recoverCluster(1, 2);
+    NodeStorage olderCopy = getNode(3).getStorage().copyFiles();
+    startNodes(1, 2);
+    processAndWait("second");
+    List<NodeStorage> newerCopies = copyStorages(NodeStorage::copyFiles);
+    stopAllNodes();
+    getNode(3).replaceStorage(olderCopy);
     startNodes(3);
+
+    assertThat(cluster.findLeader(0)).as("leader of a sole voter's copy").isEmpty();
+    assertThat(createOperator().recover().applied()).isFalse();
+    restoreNodes(newerCopies, 1, 2);
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
+  @Test
+  void lostNodeMustBeAMember() {
+    assertThatThrownBy(() -> createOperator(9).createPlan())
+        .hasMessageContaining("lost node 9 is not a member");
+  }
+
+  @Test
+  void sourceNodeMustKeepADivergedCopy() {
+    assertThat(createOperator().setSourceNode(2).recover().refusals())
+        .singleElement()
+        .asString()
+        .contains("keeps no diverged copy");
+  }
+
+  private void startSoleCopy() {
+    clearNodes(1, 2);
+    startCopies(copies, 3);
+    startNodes(1, 2);
   }
 }

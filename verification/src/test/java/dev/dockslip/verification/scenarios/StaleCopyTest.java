@@ -4,22 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Recoveries from copies whose membership, ids or clock differ from those of the lost history. */
+/** Recoveries from copies whose membership or ids differ from those of the lost history. */
 class StaleCopyTest extends RecoveryScenario {
-  private Duration idleDuration = Duration.ZERO;
 
   @BeforeEach
   void disableConsumer() {
@@ -27,92 +24,80 @@ class StaleCopyTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bugs = {"CLUSTER-F3", "CLUSTER-F9"},
-      message = "leader without the newest replica")
-  void copiesFromBeforeAMoveWaitForTheNewReplica() {
-    List<NodeStorage> copies = copyAndReplaceNode3();
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+  void copiesFromBeforeAMoveWaitForTheOperator() {
+    List<NodeStorage> copies = copyAndReplaceNode3(/* joinsLater= */ true);
+    stopAllNodes();
 
-    restoreNodes(copies, 1, 2, 3);
+    startCopies(copies, 1, 2, 3);
 
     assertThat(cluster.findLeader(0)).as("leader without the newest replica").isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2_000})
-  void newReplicaThatStartsWithTheCopiesLeads(int delayMillis) {
+  @Test
+  void recoveryRefusesASilentMemberThatTheCopiesKnow() {
     List<NodeStorage> copies = copyAndReplaceNode3();
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    for (SimulatedNode node : cluster.getNodes().subList(0, 3)) {
-      node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
-      node.trustStorage();
-      node.start();
-    }
-    runFor(Duration.ofMillis(delayMillis));
+    stopAllNodes();
+    startCopies(copies, 1, 2, 3);
 
-    startNodes(4);
-
-    assertThat(readCountWithNewClient()).isEqualTo(2);
+    assertThat(createOperator().recover().refusals())
+        .singleElement()
+        .asString()
+        .contains("nodes [4] do not respond");
   }
 
-  @Test
-  void newReplicaThatStartsAfterTheCopiesStopsAndKeepsItsEvents() {
-    List<NodeStorage> copies = copyAndReplaceNode3();
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    restoreNodes(copies, 1, 2, 3);
-
-    assertNodeStopsAtEachStart(4);
-
-    assertThat(readCountWithNewClient()).isEqualTo(1);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newReplicaThatRunsIsTheSource(boolean joinsLater) {
+    List<NodeStorage> copies = copyAndReplaceNode3(joinsLater);
+    stopAllNodes();
     startNodes(4);
+
     restoreNodes(copies, 1, 2, 3);
+
     assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forcedRecoveryOnAFormerReplicaElectsNoSecondLeader(boolean startsLater) {
-    forceRecoverOnNodes3And4();
-    getNode(4).start();
-    runFor(startsLater ? Duration.ofSeconds(20) : Duration.ZERO);
+  void newReplicaThatStartsAfterTheRecoveryKeepsItsEvents(boolean joinsLater) {
+    List<NodeStorage> copies = copyAndReplaceNode3(joinsLater);
+    stopAllNodes();
+    restoreNodes(copies, 1, 2, 3);
 
-    startNodes(3);
+    assertCopyIsKeptAtEachStart(4);
+    assertThat(readCountWithNewClient()).isEqualTo(1);
 
-    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0))
-        .containsExactly(getNode(4));
+    applyRecovery(createOperator().setSourceNode(4));
+    assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
   @Test
-  void formerReplicaIsToldOfAReplacementThatItDoesNotKnow() {
-    startCluster();
-    processAndWait("before the move");
-    getNode(3).losePower();
-    SimulatedNode replacement = cluster.startReplacement(4, "new-host");
-    runFor(Duration.ofSeconds(5));
-    drainNodes(3);
-    runFor(Duration.ofSeconds(5));
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    replacement.losePower();
-    List.of(getNode(3), replacement).forEach(node -> node.forceRecover(Set.of(1, 2)));
-    replacement.start();
-    runFor(Duration.ofSeconds(20));
+  void formerReplicaElectsNoSecondLeader() {
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    stopAllNodes();
+    getNode(3).replaceStorage(copies.get(2));
+    startNodes(3, 4);
 
-    startNodes(3);
+    recoverCluster(1, 2);
 
-    assertThat(getNode(3).getLeadingTerm(0)).isZero();
-    assertThat(replacement.getLeadingTerm(0)).isPositive();
+    assertThat(cluster.getNodes().stream().filter(node -> node.getLeadingTerm(0) != 0))
+        .containsExactly(getNode(4));
+    assertThat(readCountWithNewClient(List.of(getNode(4).getClientAddress()))).isEqualTo(2);
   }
 
   @Test
   void formerReplicaThatHasServedAloneIsNotDeleted() {
-    forceRecoverOnNodes3And4();
+    List<NodeStorage> copies = copyAndReplaceNode3();
+    stopAllNodes();
+    getNode(3).replaceStorage(copies.get(2));
     startNodes(3);
+    recoverCluster(1, 2, 4);
+    processAndWait("alone");
     getNode(3).kill();
     startNodes(4);
+    recoverCluster(1, 2, 3);
 
-    assertNodeStopsAtEachStart(3);
+    assertCopyIsKeptAtEachStart(3);
 
     assertThat(cluster.findLeader(0)).contains(getNode(4));
     assertThat(readCountWithNewClient(List.of(getNode(4).getClientAddress()))).isEqualTo(2);
@@ -126,28 +111,19 @@ class StaleCopyTest extends RecoveryScenario {
 
     startNodes(3);
 
-    assertThat(getNode(3).isRunning()).isTrue();
     assertThat(getNode(3).getStatus()).isEmpty();
+    assertThat(describeWaits(3)).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void moveToANodeThatDeletedARecoveredReplicaStartsNoRecovery(boolean isForced) {
+  @Test
+  void restoredFormerReplicaStartsNoRecovery() {
     List<NodeStorage> copies = copyAndReplaceNode3();
-    getNode(3).replaceStorage(copies.get(2));
-    if (isForced) {
-      getNode(3).forceRecover(Set.of(1, 2));
-    } else {
-      getNode(3).trustStorage();
-    }
-    startNodes(3);
 
+    restoreNodes(copies, 3);
     awaitResult(client.getClusterAdmin().setMemberState(3, MemberState.ACTIVE));
     drainNodes(4);
 
-    assertThat(readStatus().groups().getFirst().status().callsSuspended())
-        .as("calls are suspended")
-        .isFalse();
+    assertThat(areCallsSuspended()).as("calls are suspended").isFalse();
     assertThat(cluster.findNewestPlacement().listGroups())
         .allMatch(group -> group.recoveries().isEmpty());
     assertThat(readCount("key")).isEqualTo(2);
@@ -158,8 +134,8 @@ class StaleCopyTest extends RecoveryScenario {
     List<NodeStorage> copies = copyAndReplaceNode3();
     getNode(4).replaceStorage(NodeStorage.createEmpty(simulator));
 
-    restoreNodes(copies, 1, 2);
     startNodes(4);
+    restoreNodes(copies, 1, 2);
 
     assertThat(readCountWithNewClient()).isEqualTo(1);
   }
@@ -171,23 +147,12 @@ class StaleCopyTest extends RecoveryScenario {
     cluster.getNodes().forEach(SimulatedNode::losePower);
     SimulatedNode movedNode = cluster.startReplacement(4, "new-host");
     movedNode.replaceStorage(copies.get(3));
-    movedNode.trustStorage();
     movedNode.start();
-
-    restoreNodes(copies, 1, 2);
+    startCopies(copies, 1, 2);
+    recoverCluster(3);
 
     waitUntil("the moved node is ready", movedNode::isReady);
     assertThat(readCountWithNewClient()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "K5", message = "calls are suspended")
-  void blockLevelRollbackOfAllNodesSuspendsCalls() {
-    rollBackAllNodes();
-
-    assertThat(readStatus().groups().getFirst().status().callsSuspended())
-        .as("calls are suspended")
-        .isTrue();
   }
 
   @Test
@@ -220,92 +185,12 @@ class StaleCopyTest extends RecoveryScenario {
     for (String request : List.of("lost", "new")) {
       eventHandler = (context, _) -> context.callAsync("text", TEXTS, request);
       restoreNodes(copies, 1, 2, 3);
-      awaitResult(client.getAdmin().enableCalls());
+      enableCalls();
       awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
       waitUntil("the call is made", () -> services.getRequests().contains(request));
     }
 
     assertThat(services.getCallIds()).as("distinct call ids").hasSize(2);
-  }
-
-  @Test
-  void timersFireAfterAForcedRecoveryOnANodeWithAFastClock() {
-    assertTimerFiresAfterRecoveryWithFastClock(() -> {});
-  }
-
-  @Test
-  void timersFireAfterASurvivorWithAFastClockHasRunAlone() {
-    assertTimerFiresAfterRecoveryWithFastClock(() -> startNodes(3));
-  }
-
-  @Test
-  void emptyBatchDoesNotSetThePartitionsTimeFromAFastSurvivor() {
-    assertTimerFiresAfterRecoveryWithFastClock(
-        () -> {
-          startNodes(3);
-          connectToLeader().exchangeRequest(new Request.Produce(0, "raw", 1, 0, 0, List.of()));
-        });
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "RETRY-F2", message = "fired timers")
-  void openingAProducerDoesNotSetThePartitionsTimeFromAFastSurvivor() {
-    assertTimerFiresAfterRecoveryWithFastClock(
-        () -> {
-          startNodes(3);
-          producer = openProducer(ProducerSettings.named("source"));
-        });
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "DELTA-F3", message = "fired timers")
-  void idleTimeBeforeAnOutageDoesNotDelayTheTimersOfASurvivor() {
-    idleDuration = Duration.ofMinutes(2);
-    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ZERO);
-
-    runFor(Duration.ofSeconds(90));
-
-    assertThat(firedTimers).as("fired timers").containsExactly("before");
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "RECOVER-F8", message = "fired timers")
-  void timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone() {
-    assertTimerFiresAfterRecoveryWithFastClock(
-        () -> {
-          startNodes(3);
-          processAndWait("alone");
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void survivorWithAFastClockFiresNoTimerEarly(boolean processesInput) {
-    List<String> firedTimers = startSurvivorWithTimer(Duration.ZERO, Duration.ofHours(3));
-    if (processesInput) {
-      processAndWait("alone");
-    }
-    getNode(3).losePower();
-    startNodes(3);
-    startNodes(1, 2);
-    runFor(Duration.ofSeconds(30));
-
-    assertThat(firedTimers).as("early timers").isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"enable-calls", "start-replicas", "wait"})
-  void survivorWithARightClockFiresItsOverdueTimer(String action) {
-    List<String> firedTimers = startSurvivorWithTimer(Duration.ofMinutes(5), Duration.ZERO);
-
-    switch (action) {
-      case "enable-calls" -> awaitResult(client.getAdmin().enableCalls());
-      case "start-replicas" -> List.of(1, 2).forEach(id -> getNode(id).start());
-      default -> runFor(Duration.ofMinutes(3));
-    }
-    runFor(Duration.ofSeconds(10));
-
-    assertThat(firedTimers).containsExactly("before");
   }
 
   @Test
@@ -321,17 +206,16 @@ class StaleCopyTest extends RecoveryScenario {
     List.of(4, 5, 6).forEach(id -> getNode(id).replaceStorage(snapshots.get(id - 1)));
     startNodes(4, 5, 6);
     assertThat(cluster.findLeader(3)).as("leader of a rolled-back partition").isEmpty();
-    assertThat(getNode(4).listWaitReasons().toString()).contains("trust-data-directory");
-
-    List.of(4, 5, 6).forEach(id -> getNode(id).losePower());
-    List.of(4, 5, 6).forEach(id -> getNode(id).trustStorage());
-    startNodes(4, 5, 6);
+    assertThat(getNode(4).listWaitReasons().toString()).contains("dockslip recover");
+    assertThat(recoverCluster().partitions())
+        .map(Response.PartitionRecovery::partition)
+        .containsExactly(3, 4, 5);
+    assertThat(areCallsSuspended()).as("calls of an intact partition are suspended").isFalse();
     assertThat(readStatus().groups().get(3).status().callsSuspended()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock(boolean repeatsFirstCommand) {
+  @Test
+  void secondRestoreOfACopysetExceedsTheIdsOfOneWithAFastClock() {
     foundingNodeCount = 6;
     partitionCount = 6;
     startCluster();
@@ -340,17 +224,8 @@ class StaleCopyTest extends RecoveryScenario {
     long previousTerm = 0;
 
     for (Duration clockOffset : List.of(Duration.ofDays(1), Duration.ZERO, Duration.ZERO)) {
-      for (SimulatedNode node : cluster.getNodes().subList(3, 6)) {
-        node.replaceStorage(copies.get(node.getId() - 1).copyFiles());
-        node.setClockOffset(clockOffset.toNanos());
-        node.trustStorage();
-        if (repeatsFirstCommand && previousTerm == 0) {
-          node.trustStorage(); // Within one second, this advances the id by 97 days.
-        }
-        node.setClockOffset(0);
-      }
-      startNodes(4, 5, 6);
-
+      startCopies(copies, 4, 5, 6);
+      applyRecovery(createOperator().setClockOffset(clockOffset));
       long term = cluster.findLeader(3).orElseThrow().getLeadingTerm(3);
       assertThat(term).as("term after the restore").isGreaterThan(previousTerm);
       previousTerm = term;
@@ -370,7 +245,7 @@ class StaleCopyTest extends RecoveryScenario {
     drainNodes(1, 2, 3);
     runFor(Duration.ofSeconds(5));
     List<NodeStorage> copies = new ArrayList<>(copyStorages(NodeStorage::copyFiles));
-    // Only node 6, which moves, can win the control group's election.
+    // Node 6, which moves, has the newest log of the control group.
     awaitResult(client.getClusterAdmin().setMemberState(6, MemberState.ACTIVE));
     runFor(Duration.ofSeconds(1));
     copies.set(5, getNode(6).getStorage().copyFiles());
@@ -381,11 +256,11 @@ class StaleCopyTest extends RecoveryScenario {
       SimulatedNode node =
           id > 6 - movedCount ? cluster.startReplacement(id, "new-host-" + id) : getNode(id);
       node.replaceStorage(copies.get(id - 1));
-      node.trustStorage();
       node.start();
       restoredNodes.add(node);
     }
-    runFor(Duration.ofSeconds(30));
+    runFor(Duration.ofSeconds(20));
+    recoverCluster();
 
     assertThat(restoredNodes).as("ready nodes").allMatch(SimulatedNode::isReady);
     assertThat(readCountWithNewClient()).isOne();
@@ -412,12 +287,7 @@ class StaleCopyTest extends RecoveryScenario {
     // Node 5 keeps running, and knows the move.
     startNodes(1, 2, 3, 4);
 
-    getNode(3).losePower();
-    getNode(3).trustStorage();
-    startNodes(3);
-    getNode(3).losePower();
-    getNode(3).forceRecover(Set.of(1, 2, 4));
-    startNodes(3);
+    recoverCluster();
 
     assertThat(cluster.findLeader(0)).as("the partition's leader").isPresent();
     assertThat(readCountWithNewClient()).isOne();
@@ -443,44 +313,6 @@ class StaleCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isOne();
   }
 
-  private void assertTimerFiresAfterRecoveryWithFastClock(Runnable stepsAlone) {
-    List<String> firedTimers = new ArrayList<>();
-    eventHandler = (context, event) -> context.timers().set(event, Duration.ofSeconds(1));
-    timerHandler = (_, timer) -> firedTimers.add(timer.name());
-    startCluster();
-    processAndWait("before");
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
-    getNode(3).setClockOffset(Duration.ofHours(3).toNanos());
-    getNode(3).forceRecover(Set.of(1, 2));
-    stepsAlone.run();
-    startNodes(1, 2, 3);
-    waitUntilReady();
-    runFor(Duration.ofSeconds(30));
-
-    processAndWait("after");
-    runFor(Duration.ofMinutes(1));
-
-    assertThat(firedTimers).as("fired timers").contains("after");
-  }
-
-  /** Starts node 3 alone, after a timer of 3 min was set. Returns the names of fired timers. */
-  private List<String> startSurvivorWithTimer(Duration outage, Duration clockOffset) {
-    List<String> firedTimers = new ArrayList<>();
-    eventHandler = (context, event) -> context.timers().set(event, Duration.ofMinutes(3));
-    timerHandler = (_, timer) -> firedTimers.add(timer.name());
-    startCluster();
-    processAndWait("before");
-    runFor(idleDuration);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    List.of(1, 2).forEach(id -> getNode(id).replaceStorage(NodeStorage.createEmpty(simulator)));
-    runFor(outage);
-    getNode(3).setClockOffset(clockOffset.toNanos());
-    getNode(3).forceRecover(Set.of(1, 2));
-    startNodes(3);
-    return firedTimers;
-  }
-
   private void rollBackAllNodes() {
     eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
     startCluster();
@@ -491,30 +323,34 @@ class StaleCopyTest extends RecoveryScenario {
     startNodes(1, 2, 3);
   }
 
-  private void forceRecoverOnNodes3And4() {
-    List<NodeStorage> copies = copyAndReplaceNode3();
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    getNode(3).replaceStorage(copies.get(2));
-    getNode(3).forceRecover(Set.of(1, 2));
-    getNode(4).forceRecover(Set.of(1, 2));
-  }
-
-  private void assertNodeStopsAtEachStart(int nodeId) {
+  private void assertCopyIsKeptAtEachStart(int nodeId) {
     for (int count = 0; count < 2; count++) {
-      getNode(nodeId)
-          .expectFailure(error -> String.valueOf(error.getMessage()).contains("data is unchanged"));
+      getNode(nodeId).losePower();
       startNodes(nodeId);
-      assertThat(getNode(nodeId).isRunning()).as("node %d runs", nodeId).isFalse();
       runFor(Duration.ofMinutes(1));
+      assertThat(describeWaits(nodeId)).contains("may lack its events", "--source-node " + nodeId);
+      assertThat(getNode(nodeId).getStatus()).as("open replicas").isEmpty();
     }
   }
 
-  /** Returns snapshots from before node 4 replaced node 3. */
   private List<NodeStorage> copyAndReplaceNode3() {
+    return copyAndReplaceNode3(/* joinsLater= */ false);
+  }
+
+  /**
+   * Returns snapshots from before node 4 replaced node 3. If it joins later, they do not list it.
+   */
+  private List<NodeStorage> copyAndReplaceNode3(boolean joinsLater) {
     joiningNodeCount = 1;
-    startCluster();
+    startCluster(
+        () -> {
+          if (joinsLater) {
+            getNode(4).kill();
+          }
+        });
     processAndWait("before the move");
     List<NodeStorage> copies = copyStorages(NodeStorage::takeSnapshot);
+    startNodes(4);
     drainNodes(3);
     processAndWait("after the move");
     return copies;

@@ -7,7 +7,6 @@ import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
@@ -73,17 +72,15 @@ public final class SimulatedNode {
         });
   }
 
-
-
   /** Runs {@code mark-restored} on the storage of this node, which must be down. */
   public void markRestored() {
-    updateLog(log -> {
-          LogTrust.markRestored(log, member.id(), cluster.getPlacement().clusterId(), getWallClockTime());
+    updateLog(
+        log -> {
+          LogTrust.markRestored(
+              log, member.id(), cluster.getPlacement().clusterId(), getWallClockTime());
           return true;
         });
   }
-
-
 
   /** Starts a process on the current storage, unless one is running. */
   public void start() {

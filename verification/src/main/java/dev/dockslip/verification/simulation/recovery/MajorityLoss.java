@@ -16,9 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/**
- * Takes backups, destroys a majority's data, and runs the operator's commands on the stopped nodes.
- */
+/** Takes backups, destroys a majority's data, and leaves the nodes for the operator to recover. */
 final class MajorityLoss {
   /**
    * Copies of all nodes.
@@ -68,13 +66,13 @@ final class MajorityLoss {
     }
   }
 
-  /** Stops all nodes, and leaves them ready to start after a restore or a forced recovery. */
+  /** Stops all nodes, and leaves them ready to start, with empty or restored disks. */
   void loseData() {
     boolean isPlacementStable = hasNoMovesSince(backups.getLast());
     cluster.getNodes().forEach(SimulatedNode::losePower);
     Set<Integer> lostIds = drawLostNodeIds(backups.getLast().placement());
     if (isPlacementStable && !lostIds.isEmpty() && simulator.drawChance(0.4)) {
-      forceRecovery(lostIds);
+      clearNodes(lostIds);
     } else if (isPlacementStable && simulator.drawChance(0.5)) {
       simulator.incrementCounter("recovery.partial_restores");
       restoreBackup(backups.getLast(), /* intactShare= */ 0.3);
@@ -84,18 +82,26 @@ final class MajorityLoss {
     }
   }
 
-  private void forceRecovery(Set<Integer> lostIds) {
+  private void clearNodes(Set<Integer> lostIds) {
     simulator.incrementCounter("recovery.forced_recoveries");
-    simulator.trace("operator", () -> "force-recover without nodes " + lostIds);
-    Set<Integer> recoveredGroups = new TreeSet<>();
+    simulator.trace("operator", () -> "replace the disks of nodes " + lostIds);
     for (SimulatedNode node : cluster.getNodes()) {
       if (lostIds.contains(node.getId())) {
         node.replaceStorage(NodeStorage.createEmpty(simulator));
-      } else {
-        recoveredGroups.addAll(node.forceRecover(lostIds).recoveredGroups());
       }
     }
-    history.recordLoss(backups.getLast().events(), recoveredGroups);
+    history.recordLoss(
+        backups.getLast().events(), findStoppedPartitions(backups.getLast().placement(), lostIds));
+  }
+
+  private static Set<Integer> findStoppedPartitions(Placement placement, Set<Integer> lostIds) {
+    return placement.partitions().stream()
+        .filter(
+            group ->
+                2 * group.replicas().stream().filter(lostIds::contains).count()
+                    > group.replicas().size())
+        .map(Placement.Partition::id)
+        .collect(Collectors.toSet());
   }
 
   private void restoreBackup(Backup backup, double intactShare) {
@@ -110,20 +116,12 @@ final class MajorityLoss {
             "operator",
             () -> "restore backup %d on %s".formatted(backups.indexOf(backup), node.getHost()));
         node.replaceStorage(copy.copyFiles());
-        node.trustStorage();
+
         restoredIds.add(node.getId());
         simulator.runFor(Duration.ofNanos(simulator.drawNanos(1, 3_000)));
       }
     }
-    history.recordLoss(
-        backup.events(),
-        backup.placement().partitions().stream()
-            .filter(
-                group ->
-                    2 * group.replicas().stream().filter(restoredIds::contains).count()
-                        > group.replicas().size())
-            .map(Placement.Partition::id)
-            .collect(Collectors.toSet()));
+    history.recordLoss(backup.events(), findStoppedPartitions(backup.placement(), restoredIds));
   }
 
   /** Returns random members, among which no group has all its replicas. */

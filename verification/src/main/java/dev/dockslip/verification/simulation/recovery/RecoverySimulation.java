@@ -2,7 +2,9 @@ package dev.dockslip.verification.simulation.recovery;
 
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
 import dev.dockslip.verification.simulation.fault.FaultType;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
@@ -29,6 +32,7 @@ public final class RecoverySimulation {
   private static final int LOSS_COUNT = 3;
   private static final Duration LOAD_DURATION = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String CLIENT_HOST = "client";
   private static final List<FaultType> FAULTS_DURING_RECOVERY =
@@ -88,7 +92,10 @@ public final class RecoverySimulation {
     return violations;
   }
 
-  /** Starts the nodes in random order under faults, and enables calls once all are ready. */
+  /**
+   * Starts the nodes in random order and recovers under faults, and enables calls once all are
+   * ready.
+   */
   private DockslipClient recoverUnderLoad(SimulatedClient process) throws TimeoutException {
     cluster
         .getNodes()
@@ -99,18 +106,49 @@ public final class RecoverySimulation {
     FaultInjector faults =
         new FaultInjector(
             cluster,
-            List.of(CLIENT_HOST),
+            List.of(CLIENT_HOST, SimulatedOperator.HOST),
             _ -> () -> {},
             FAULTS_DURING_RECOVERY,
             /* meanIntervalMillis= */ 1_000);
     faults.start();
     runLoad(client);
+    for (int count = simulator.getRandom().nextInt(3); count > 0; count--) {
+      workload.scheduleEvents(client, LOAD_DURATION);
+      attemptRecovery();
+      simulator.runFor(Duration.ofNanos(simulator.drawNanos(1, 3_000)));
+    }
     faults.heal();
+    completeRecovery();
     waitUntilReady();
     runLoad(client);
     history.recordCallsEnabled();
     awaitResult("calls are enabled", client.getAdmin().enableCalls().thenApply(_ -> true));
     return client;
+  }
+
+  /** Runs the command, which a fault can refuse or interrupt at any step. */
+  private void attemptRecovery() {
+    try {
+      Response.RecoveryPlan plan = new SimulatedOperator(cluster).recover();
+      simulator.trace("operator", plan::toString);
+      simulator.incrementCounter(
+          plan.applied() ? "recovery.applied_under_faults" : "recovery.refused_under_faults");
+    } catch (CompletionException failure) {
+      if (!(failure.getCause() instanceof DockslipException exception
+          && exception.getReason() == DockslipException.Reason.TIMEOUT)) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Without faults, one run of the command must suffice. */
+  private void completeRecovery() {
+    simulator.runFor(SETTLING_DURATION);
+    Response.RecoveryPlan plan = new SimulatedOperator(cluster).recover();
+    simulator.trace("operator", plan::toString);
+    if (!plan.refusals().isEmpty() || (plan.refoundsControlGroup() && !plan.applied())) {
+      throw new IllegalStateException("the recovery was not applied: " + plan);
+    }
   }
 
   private void checkEffects(DockslipClient client) throws TimeoutException {
