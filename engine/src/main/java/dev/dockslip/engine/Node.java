@@ -7,6 +7,7 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.EntryChanges;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
@@ -254,7 +255,7 @@ public final class Node {
 
     @Override
     public long findChangeTime(byte[] command) {
-      return PartitionHeader.findChangeTime(command);
+      return EntryChanges.findChangeTime(command);
     }
 
     @Override

@@ -142,22 +142,6 @@ public final class PartitionHeader {
     return header;
   }
 
-  /**
-   * Returns the time in the header that {@code command} writes, or -1 if it changes no other row.
-   */
-  public static long findChangeTime(byte[] command) {
-    long time = 0;
-    boolean hasChange = false;
-    for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
-      if (cursor.isWrite() && cursor.hasKeyPrefix(ROW_KEY)) {
-        time = decode(cursor.copyValue()).time;
-      } else {
-        hasChange = true;
-      }
-    }
-    return hasChange ? time : -1;
-  }
-
   void save(RowWriter rows) {
     rows.put(
         ROW_KEY,

@@ -397,6 +397,11 @@ public final class ReplicationHost {
     if (tickCount % COPY_POLL_INTERVAL_TICKS == 0) {
       localReplicas.applyRecoveries();
       localReplicas.pollRetainedCopies();
+      if (host.replicas.values().stream()
+          .anyMatch(replica -> replica.findBlockingVoters() != null)) {
+        // Any member may know of later replicas, or need this node's new address for a recovery.
+        host.placement.members().forEach(member -> exchangePlacement(member.id()));
+      }
     }
     if (tickCount % RECOVERY_WARNING_INTERVAL_TICKS == RECOVERY_WARNING_DELAY_TICKS) {
       warnIfWaiting();

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.storage.state.InMemoryStateStore;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -210,15 +211,14 @@ final class DiskLossTest extends ClusterScenario {
     startCluster(4, 1);
     commitCommand(1, 10);
     TestNode node = getNode(4);
-    List<Throwable> errors = new ArrayList<>();
-    node.fatalErrorHandler = errors::add;
+    nodes.subList(0, 3).forEach(TestNode::crash);
     node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 1));
 
     node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
     clock.runFor(100);
 
     assertThat(node.logStore.getLog(0).getLastIndex()).isPositive();
-    assertThat(errors).singleElement().asString().contains("partition 0", "data is unchanged");
+    assertThat(node.host.listWaitReasons().toString()).contains("partitions [0]: a copy is kept");
   }
 
   @Test
@@ -263,17 +263,22 @@ final class DiskLossTest extends ClusterScenario {
     assertThat(findLeader()).isEmpty();
 
     ReplicationHost source = getNode(2).host;
-    long bootId = source.answerQuery(new RecoveryMessage.Query(0)).bootId();
-    Placement.Recovery recovery =
-        new Placement.Recovery(
-            1,
-            2,
-            bootId,
-            source.getStatus().getFirst().lastIndex(),
-            getNode(2).logStore.getLog(0).getTerm(source.getStatus().getFirst().lastIndex()));
+    RecoveryMessage.NodeState state = source.answerQuery(new RecoveryMessage.Query(0));
+    Map<Integer, Placement.Recovery> recoveries =
+        state.copies().stream()
+            .collect(
+                Collectors.toMap(
+                    RecoveryMessage.Copy::group,
+                    copy ->
+                        new Placement.Recovery(
+                            1,
+                            2,
+                            state.bootId(),
+                            copy.lastEntry().index(),
+                            copy.lastEntry().term())));
     source.offerPlacement(
         placement
-            .mapGroups(group -> group.id() == 0 ? group.withRecovery(recovery) : group)
+            .mapGroups(group -> group.withRecovery(recoveries.get(group.id())))
             .withTimelineId(1L << Integer.SIZE)
             .withVersion(2));
     awaitCommands(List.of(1));

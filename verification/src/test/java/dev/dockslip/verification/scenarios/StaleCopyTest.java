@@ -134,8 +134,9 @@ class StaleCopyTest extends RecoveryScenario {
     List<NodeStorage> copies = copyAndReplaceNode3();
     getNode(4).replaceStorage(NodeStorage.createEmpty(simulator));
 
+    startCopies(copies, 1, 2);
     startNodes(4);
-    restoreNodes(copies, 1, 2);
+    recoverCluster();
 
     assertThat(readCountWithNewClient()).isEqualTo(1);
   }
