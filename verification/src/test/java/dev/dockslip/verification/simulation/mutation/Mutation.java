@@ -55,7 +55,7 @@ enum Mutation {
       Rewrite.runBeforeCommit("engine.leader.CallAttemptRows$Marker.commitMarker"),
       "CallsAtMostOnce"),
   DEDUPLICATION_OFF(
-      Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "GETFIELD lastPosition", 0L),
+      Rewrite.replaceResult("engine.leader.InputAdmission.admitNext", "getUsedPosition", 0L),
       "InputsExactlyOnce",
       "MessagesExactlyOnce"),
   POSITION_GAP_ACCEPTED(
