@@ -6,9 +6,11 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -324,9 +326,26 @@ public final class Admin {
                         new Request.PurgeKeyType(partition, keyType, pageToken)));
   }
 
-  /** Lets every partition make calls again after a forced recovery. */
-  public CompletableFuture<Void> enableCalls() {
-    return callAllPartitions(partition -> sendCommand(new Request.EnableCalls(partition)));
+  /** Reports what the partitions with suspended calls have lost in a recovery or a restore. */
+  public CompletableFuture<LossReport> getLossReport() {
+    // A sender's acknowledgements are compared with what its receiver has at a later time.
+    return readLosses(listPartitions())
+        .thenCompose(
+            senders ->
+                readLosses(List.copyOf(senders.keySet()))
+                    .thenApply(
+                        receivers -> LossReport.create(listPartitions(), senders, receivers)));
+  }
+
+  /**
+   * Accepts {@code report}, and lets its partitions make calls and send messages again. Fails with
+   * {@code CONFLICT} for a partition that was recovered again since.
+   */
+  public CompletableFuture<Void> enableCalls(LossReport report) {
+    return CompletableFuture.allOf(
+        report.partitions().stream()
+            .map(loss -> sendCommand(new Request.EnableCalls(loss.partition(), loss.recoveryId())))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Completes once the leader of every partition has answered, or fails after {@code timeout}. */
@@ -335,6 +354,25 @@ public final class Admin {
     return callAllPartitions(
         partition ->
             router.call(createStatusRequest(partition), Response.PartitionStatus.class, timeout));
+  }
+
+  /** Omits the partitions that do not answer within the request timeout. */
+  private CompletableFuture<Map<Integer, Response.PartitionLoss>> readLosses(
+      List<Integer> partitions) {
+    Map<Integer, Response.PartitionLoss> losses = new ConcurrentSkipListMap<>();
+    return callPartitions(
+            partitions,
+            partition ->
+                router
+                    .call(new Request.GetLoss(partition), Response.PartitionLoss.class)
+                    .thenAccept(loss -> losses.put(partition, loss))
+                    .exceptionallyCompose(
+                        failure ->
+                            failure.getCause() instanceof DockslipException cause
+                                    && cause.getReason() == DockslipException.Reason.TIMEOUT
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(failure)))
+        .thenApply(done -> losses);
   }
 
   private Request.GetPartitionStatus createStatusRequest(int partition) {

@@ -57,7 +57,7 @@ class DataFormatTest {
 
       try (DockslipClient connected = DockslipClient.connect(cluster.getClientAddresses())) {
         client = connected;
-        awaitResult(client.getAdmin().enableCalls());
+        awaitResult(client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
         for (String prefix : List.of(Fixture.CHECKPOINTED, Fixture.LOGGED)) {
           checkState(prefix + "-state");
           checkProducer(prefix, prefix + "-producer");

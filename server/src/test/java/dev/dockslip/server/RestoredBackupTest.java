@@ -45,7 +45,8 @@ class RestoredBackupTest {
           assertThat(awaitResult(ClusterReport.readReport(client)).partitionsWithCallsSuspended())
               .containsExactly(0, 1, 2);
           assertThat(isRequested(cluster, request)).isFalse();
-          awaitResult(client.getAdmin().enableCalls());
+          awaitResult(
+              client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
           waitUntilRequested(cluster, request);
         }
       }
@@ -66,7 +67,7 @@ class RestoredBackupTest {
       restoreBackup(cluster);
       try (DockslipClient client = DockslipClient.connect(cluster.nodes.getClientAddresses());
           Producer producer = client.openProducer(ProducerSettings.anonymous())) {
-        awaitResult(client.getAdmin().enableCalls());
+        awaitResult(client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
         awaitResult(
             producer.submit(SCRIPTS, "sender", new Step[] {Action.SEND.with("receiver", "x")}));
         Supplier<Response.JournalPage> readJournal =

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.storage.state.RowReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,9 +76,6 @@ public final class ProducerRow {
   /** Null unless this is a named producer that has sent a batch at format 4. */
   @Nullable ChecksumRanges checksumRanges;
 
-  /** The end of the last gap of lost messages that this leader has logged. Not stored. */
-  long reportedGapPosition;
-
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
@@ -144,6 +142,13 @@ public final class ProducerRow {
   /** Returns the id of a producer. Clients and outboxes have separate namespaces. */
   public static String createId(String name, Session session) {
     return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
+  }
+
+  /** Returns the last position that {@code rows} have accepted from an outbox, or 0. */
+  public static long readOutboxPosition(RowReader rows, long outboxId) {
+    String id = OUTBOX_PREFIX + outboxId;
+    byte[] value = rows.get(Table.PRODUCER.startKey().writeString(id).toByteArray());
+    return value == null ? 0 : decodeLastPosition(id, value);
   }
 
   /** Returns whether {@code id} is an outbox, which needs no outcomes. */

@@ -15,6 +15,7 @@ import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.replication.RecoveryIds;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -198,13 +199,15 @@ public final class ProducerTable implements InputOutcomes {
                   context.partition(),
                   producer.lastPosition));
     }
-    if (batch.previousPosition() > Math.max(producer.lastPosition, producer.reportedGapPosition)) {
-      producer.reportedGapPosition = batch.previousPosition();
+    if (batch.previousPosition() > producer.lastPosition) {
       LOGGER.warn(
           "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
           context.partition(),
           batch.previousPosition() - producer.lastPosition,
           Outbox.getPartition(Long.parseLong(batch.producer())));
+      RecoveryLoss.addLostMessages(journal, batch.previousPosition() - producer.lastPosition);
+      // Until the positions agree again, a restore finds no consistent cut.
+      producer.lastPosition = batch.previousPosition();
     }
     // The recovery may have lost this instance's fence, or inputs that it reports as settled.
     if (!session.isPeer() && !producer.isEphemeral && predatesRecovery(producer)) {

@@ -56,7 +56,10 @@ public enum Table {
   /** Key: the long runs of its open invocation that have started and not ended. */
   UNFINISHED_RUN_COUNT(21),
   /** The key of a backlog row, index: a key that owns part of that row. */
-  BACKLOG_SAMPLE(24);
+  BACKLOG_SAMPLE(24),
+
+  /** One row, while calls are suspended: what a recovery or a restore has lost. */
+  RECOVERY_LOSS(50);
 
   private final int tag;
 

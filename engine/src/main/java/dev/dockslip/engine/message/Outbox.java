@@ -120,6 +120,14 @@ public final class Outbox {
     return getAcknowledgedSequence() < lastInheritedSequence;
   }
 
+  public Response.MessageFlow describeFlow() {
+    return new Response.MessageFlow(
+        targetPartition,
+        (int) (id >>> PARTITION_BITS),
+        stream.getLastSequence(),
+        getAcknowledgedSequence());
+  }
+
   public String describeBacklog() {
     return "%d messages wait for partition %d"
         .formatted(countUndeliveredMessages(), targetPartition);

@@ -35,6 +35,7 @@ import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.scheduler.InboxSpill;
 import dev.dockslip.engine.scheduler.RunCostMeter;
 import dev.dockslip.engine.scheduler.RunnableKeys;
@@ -133,12 +134,15 @@ public final class PartitionProcessor {
       LeaderHost host,
       Journal journal) {
     this.journal = journal;
+    int previousRecoveryId = journal.getHeader().recoveryId;
+    long previousTime = journal.getHeader().time;
     journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
     if (clock.isInGracePeriod(clock.getTime())) {
       journal.markHeaderDirty(); // Passes the grace period on to the next leader.
     }
+    RecoveryLoss.recordInterval(journal, previousRecoveryId, previousTime, clock.getTime());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     keyLoader = new KeyLoader(host);
     timers = new TimerIndex(journal, keyLoader, settings.limits().pageRowCount());
@@ -193,6 +197,7 @@ public final class PartitionProcessor {
     router =
         new RequestRouter(
             context,
+            streams,
             admission,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),

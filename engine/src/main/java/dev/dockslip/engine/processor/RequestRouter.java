@@ -13,7 +13,9 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyReadReserve;
 import dev.dockslip.engine.output.ConsumerGroups;
+import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
@@ -25,6 +27,7 @@ import java.util.zip.CRC32C;
 final class RequestRouter {
 
   private final LeaderContext context;
+  private final Streams streams;
   private final InputAdmission admission;
   private final Subscriptions subscriptions;
   private final ConsumerGroups consumerGroups;
@@ -42,6 +45,7 @@ final class RequestRouter {
 
   RequestRouter(
       LeaderContext context,
+      Streams streams,
       InputAdmission admission,
       Subscriptions subscriptions,
       KeyQueries queries,
@@ -50,6 +54,7 @@ final class RequestRouter {
       Purges purges,
       Supplier<Response> statusSupplier) {
     this.context = context;
+    this.streams = streams;
     this.admission = admission;
     this.subscriptions = subscriptions;
     this.consumerGroups = new ConsumerGroups(context.clock());
@@ -124,7 +129,11 @@ final class RequestRouter {
         case Request.ListOpenCalls list ->
             answerListing(caller, list, () -> calls.queries().listOpenCalls(list));
         case Request.Purge purge -> context.respondAfterCommit(caller, purges.purgePage(purge));
-        case Request.EnableCalls _ -> runCommand(caller, this::enableCalls);
+        case Request.GetLoss _ ->
+            context.respondAfterCommit(
+                caller, RecoveryLoss.createReport(context, streams.getOutboxes()));
+        case Request.EnableCalls enable ->
+            runCommand(caller, () -> RecoveryLoss.acceptLoss(context, enable.recoveryId()));
         case Request.GetPartitionStatus _ ->
             context.respondAfterCommit(caller, statusSupplier.get());
       }
@@ -148,11 +157,6 @@ final class RequestRouter {
             subscriptions.claimSubscription(
                 new Request.Claim(request.partition(), request.output(), request.subscription())))
         : new Response.ClaimResult(/* isClaimed= */ false, new Response.Claimed(epoch, 0, 0));
-  }
-
-  private void enableCalls() {
-    context.journal().getHeader().areCallsSuspended = false;
-    context.journal().afterCommit(() -> context.host().setCallsSuspended(false));
   }
 
   private void runCommand(Caller caller, Runnable command) {

@@ -15,11 +15,6 @@ final class ControlFormats {
               (request, writer) -> {},
               reader -> new Request.GetNodeStatus()),
           new MessageFormat<>(
-              66,
-              Request.EnableCalls.class,
-              (request, writer) -> writer.writeVarint(request.partition()),
-              reader -> new Request.EnableCalls(reader.readVarintAsInt())),
-          new MessageFormat<>(
               71,
               Request.ChangeMemberState.class,
               (request, writer) ->

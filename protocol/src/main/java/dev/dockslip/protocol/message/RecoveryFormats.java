@@ -34,6 +34,23 @@ final class RecoveryFormats {
               (request, writer) -> {},
               reader -> new Request.SkipArchiveCheck()),
           new MessageFormat<>(
+              66,
+              Request.EnableCalls.class,
+              (request, writer) ->
+                  writer.writeVarint(request.partition()).writeVarint(request.recoveryId()),
+              reader ->
+                  new Request.EnableCalls(reader.readVarintAsInt(), reader.readVarintAsInt())),
+          new MessageFormat<>(
+              106,
+              Request.GetLoss.class,
+              (request, writer) -> writer.writeVarint(request.partition()),
+              reader -> new Request.GetLoss(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              231,
+              Response.PartitionLoss.class,
+              RecoveryFormats::writeLoss,
+              RecoveryFormats::readLoss),
+          new MessageFormat<>(
               230,
               Response.RecoveryPlan.class,
               RecoveryFormats::writePlan,
@@ -153,5 +170,45 @@ final class RecoveryFormats {
         reader.readVarint(),
         PlacementFormat.readNodeIds(reader),
         PlacementFormat.readNodeIds(reader));
+  }
+
+  private static void writeLoss(Response.PartitionLoss loss, ByteWriter writer) {
+    writer
+        .writeBoolean(loss.callsSuspended())
+        .writeVarint(loss.recoveryId())
+        .writeVarint(loss.firstRecoveryId())
+        .writeVarint(loss.startTime())
+        .writeVarint(loss.endTime())
+        .writeVarint(loss.lostMessageCount())
+        .writeList(loss.sent(), RecoveryFormats::writeFlow)
+        .writeList(loss.received(), RecoveryFormats::writeFlow);
+  }
+
+  private static Response.PartitionLoss readLoss(ByteReader reader) {
+    return new Response.PartitionLoss(
+        reader.readBoolean(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(RecoveryFormats::readFlow),
+        reader.readList(RecoveryFormats::readFlow));
+  }
+
+  private static void writeFlow(Response.MessageFlow flow, ByteWriter writer) {
+    writer
+        .writeVarint(flow.partition())
+        .writeVarint(flow.recoveryId())
+        .writeVarint(flow.lastSequence())
+        .writeVarint(flow.acknowledgedSequence());
+  }
+
+  private static Response.MessageFlow readFlow(ByteReader reader) {
+    return new Response.MessageFlow(
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readVarint(),
+        reader.readVarint());
   }
 }

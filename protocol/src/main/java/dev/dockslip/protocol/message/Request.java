@@ -361,10 +361,14 @@ public sealed interface Request extends Message {
     BLOCKED_TIMER
   }
 
+  /** Answered by {@link Response.PartitionLoss}. */
+  record GetLoss(int partition) implements ToPartition {}
+
   /**
-   * Lets a partition make calls again after a forced recovery. Answered by {@link Response.Done}.
+   * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes
+   * calls again. Answered by {@link Response.Done}, or by {@code CONFLICT} after a later one.
    */
-  record EnableCalls(int partition) implements ToPartition {}
+  record EnableCalls(int partition, int recoveryId) implements ToPartition {}
 
   /**
    * Polls all members and the archive, and plans the recovery of the groups that cannot elect a

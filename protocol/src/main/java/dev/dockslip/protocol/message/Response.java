@@ -384,4 +384,29 @@ public sealed interface Response extends Message {
 
   /** By how much a node's clock is ahead of the operator's. */
   record ClockError(int nodeId, long offsetMillis) {}
+
+  /**
+   * What a partition has lost since its calls were last enabled. Times are epoch milliseconds.
+   *
+   * @param firstRecoveryId the recovery id from before that loss
+   * @param lostMessageCount those that their senders have reported so far
+   */
+  record PartitionLoss(
+      boolean callsSuspended,
+      int recoveryId,
+      int firstRecoveryId,
+      long startTime,
+      long endTime,
+      long lostMessageCount,
+      List<MessageFlow> sent,
+      List<MessageFlow> received)
+      implements Response {}
+
+  /**
+   * One end of an outbox.
+   *
+   * @param partition that of the other end
+   * @param recoveryId the sender's, when it created the outbox
+   */
+  record MessageFlow(int partition, int recoveryId, long lastSequence, long acknowledgedSequence) {}
 }

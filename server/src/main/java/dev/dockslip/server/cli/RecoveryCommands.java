@@ -1,10 +1,13 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.LossReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The commands for partitions that have lost a majority of their replicas for good. */
 final class RecoveryCommands {
@@ -28,11 +31,45 @@ final class RecoveryCommands {
 
   @Command(
       name = "enable-calls",
-      description = "Let partitions make outside calls again after 'recover' or 'restore'.")
+      description = {
+        "Print what 'recover' or 'restore' has lost. With --accept-loss, let the partitions make outside calls and send messages again.",
+        "A lost event may have made a call. If it is submitted again, it calls under a new id, which the service cannot deduplicate."
+      })
   static final class EnableCalls extends AdminCommand {
+    @Option(names = "--accept-loss", description = "Accept the printed loss.")
+    boolean acceptsLoss;
+
     @Override
     void execute(DockslipClient client) {
-      awaitCommand(client.getAdmin().enableCalls(), "Calls are enabled on every partition");
+      LossReport report = client.getAdmin().getLossReport().join();
+      List<String> lines = new ArrayList<>();
+      for (LossReport.PartitionLoss loss : report.partitions()) {
+        lines.add(
+            "Partition %d has lost what it did between %s and %s. Messages to it that are lost: %d. Messages from it that may be repeated: %d."
+                .formatted(
+                    loss.partition(),
+                    loss.lostAfter(),
+                    loss.recoveredAt(),
+                    loss.lostMessageCount(),
+                    loss.repeatableMessageCount()));
+      }
+      String error = null;
+      if (!report.unavailablePartitions().isEmpty()) {
+        error =
+            "partitions %s do not answer; their messages are not counted, and their calls are not enabled"
+                .formatted(report.unavailablePartitions());
+      }
+      if (report.partitions().isEmpty()) {
+        lines.add("No partition that answers has suspended calls.");
+      } else if (acceptsLoss) {
+        client.getAdmin().enableCalls(report).join();
+        lines.add("Calls are enabled on these partitions.");
+      } else {
+        error =
+            (error == null ? "" : error + "; ")
+                + "calls stay suspended. Compare the services' records of those intervals with the keys' state, and then add --accept-loss";
+      }
+      printOutcome(report, lines, error);
     }
   }
 }

@@ -60,6 +60,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.Recover.class, Role.ADMIN),
+          entry(Request.GetLoss.class, Role.ADMIN),
           entry(Request.SkipArchiveCheck.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),
           entry(Request.ChangeMemberState.class, Role.ADMIN));

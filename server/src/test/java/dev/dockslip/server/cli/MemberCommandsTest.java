@@ -57,7 +57,14 @@ class MemberCommandsTest {
       waitUntil(
           "all partitions have suspended calls",
           () -> runCommand(joiner, "status").output().contains("until 'enable-calls': [0, 1, 2]"));
-      runCommand(joiner, "enable-calls").expectSuccess();
+      runCommand(joiner, "enable-calls").expectError("calls stay suspended");
+      assertThat(runCommand(joiner, "status").output()).contains("until 'enable-calls': [0, 1, 2]");
+      assertThat(
+              runCommand(joiner, "enable-calls", "--accept-loss", "--json")
+                  .expectJson()
+                  .at("/partitions/2/lost_after")
+                  .asString())
+          .endsWith("Z");
       assertThat(runCommand(joiner, "status").expectSuccess())
           .contains("Under-replicated partitions: [0, 1, 2]", "active, unreachable")
           .doesNotContain("enable-calls");

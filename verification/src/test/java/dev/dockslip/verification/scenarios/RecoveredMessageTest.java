@@ -2,17 +2,22 @@ package dev.dockslip.verification.scenarios;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages from a restored partition to one that is on other nodes and has lost nothing. */
 class RecoveredMessageTest extends RecoveryScenario {
@@ -98,6 +103,75 @@ class RecoveredMessageTest extends RecoveryScenario {
         .contains("has lost 1 messages from partition " + senderPartition);
     sendMessage("new");
     assertThat(receivedMessages).containsExactly("first", "lost", "new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportCountsTheMessagesThatTheReceiverLost(boolean restarts) {
+    Instant copyTime = getTrueTime();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendMessage("lost");
+    sendMessage("also lost");
+    Instant lossTime = getTrueTime();
+    restoreNodes(copies, 4, 5, 6);
+    if (restarts) {
+      restartAllNodes(Duration.ofSeconds(1));
+      runFor(Duration.ofSeconds(5));
+    }
+
+    LossReport report = awaitResult(client.getAdmin().getLossReport());
+
+    assertThat(report.partitions())
+        .map(LossReport.PartitionLoss::partition)
+        .containsExactly(3, 4, 5);
+    assertThat(report.partitions())
+        .map(LossReport.PartitionLoss::lostMessageCount)
+        .containsExactlyInAnyOrder(2L, 0L, 0L);
+    assertThat(report.partitions())
+        .allMatch(loss -> loss.repeatableMessageCount() == 0)
+        .allMatch(
+            loss -> !loss.lostAfter().isAfter(copyTime) && loss.recoveredAt().isAfter(lossTime));
+  }
+
+  @Test
+  void reportCountsTheMessagesWhoseSendingIsLostOnce() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendMessage("repeated");
+    restoreNodes(copies, 1, 2, 3);
+
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .map(LossReport.PartitionLoss::repeatableMessageCount)
+        .containsExactlyInAnyOrder(1L, 0L, 0L);
+    enableCalls();
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions()).isEmpty();
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .map(LossReport.PartitionLoss::repeatableMessageCount)
+        .containsExactly(0L, 0L, 0L);
+  }
+
+  @Test
+  void reportOfAnEarlierRecoveryEnablesNoCalls() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    restoreNodes(copies, 1, 2, 3);
+    LossReport report = awaitResult(client.getAdmin().getLossReport());
+    restoreNodes(copies, 1, 2, 3);
+
+    assertThatThrownBy(() -> awaitResult(client.getAdmin().enableCalls(report)))
+        .hasMessageContaining("read its loss again");
+    assertThat(areCallsSuspended()).isTrue();
+  }
+
+  @Test
+  void unavailablePartitionsKeepNoOtherSuspended() {
+    List.of(4, 5, 6).forEach(nodeId -> getNode(nodeId).losePower());
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+
+    LossReport report = awaitResult(client.getAdmin().getLossReport());
+    awaitResult(client.getAdmin().enableCalls(report));
+
+    assertThat(report.unavailablePartitions()).containsExactly(3, 4, 5);
+    assertThat(areCallsSuspended()).isFalse();
   }
 
   private void sendMessage(String message) {

@@ -271,7 +271,7 @@ abstract class SimulatedScenario {
 
   /** Runs {@code dockslip enable-calls}, and accepts the loss. */
   void enableCalls() {
-    awaitResult(client.getAdmin().enableCalls());
+    awaitResult(client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
   }
 
   /** Sets all wall clocks {@code offset} ahead, which spares simulating an idle period. */

@@ -122,7 +122,13 @@ public final class RecoverySimulation {
     waitUntilReady();
     runLoad(client);
     history.recordCallsEnabled();
-    awaitResult("calls are enabled", client.getAdmin().enableCalls().thenApply(_ -> true));
+    awaitResult(
+        "calls are enabled",
+        client
+            .getAdmin()
+            .getLossReport()
+            .thenCompose(client.getAdmin()::enableCalls)
+            .thenApply(_ -> true));
     return client;
   }
 
