@@ -1,6 +1,7 @@
 package dev.dockslip.engine;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
@@ -28,6 +29,7 @@ final class ClientConnections implements ConnectionListener {
   private final ControlPlane controlPlane;
   private final RecoveryCoordinator recovery;
   private final Previews previews;
+  private final CallScheduler callScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
   ClientConnections(
@@ -36,7 +38,9 @@ final class ClientConnections implements ConnectionListener {
       LocalPartitions partitions,
       ControlPlane controlPlane,
       RecoveryCoordinator recovery,
+      CallScheduler callScheduler,
       Previews previews) {
+    this.callScheduler = callScheduler;
     this.nodeId = nodeId;
     this.application = application;
     this.partitions = partitions;
@@ -86,6 +90,8 @@ final class ClientConnections implements ConnectionListener {
             controlPlane.setMemberState(command, caller::respond);
         case Request.Recover command -> recovery.handleRequest(command, caller::respond);
         case Request.SkipArchiveCheck _ -> caller.respond(recovery.skipArchiveCheck());
+        case Request.GetServices _ ->
+            caller.respond(new Response.Services(callScheduler.sampleServices()));
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(

@@ -11,7 +11,6 @@ import dev.dockslip.engine.journal.EntryChanges;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.metrics.ServiceSample;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
@@ -22,6 +21,7 @@ import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.state.RowReader;
 import java.util.List;
@@ -128,7 +128,7 @@ public final class Node {
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients =
-        new ClientConnections(nodeId, application, partitions, controlPlane, recovery, previews);
+        new ClientConnections(nodeId, application, partitions, controlPlane, recovery, callScheduler, previews);
     peers =
         new PeerMessages(
             replication, partitions, controlPlane, recovery, callScheduler, shortages, shutdown);

@@ -36,6 +36,7 @@ final class HostContext {
   final ProposalBatcher proposals;
   final NodeMetadata metadata;
   final BootHistory bootHistory;
+  final AddressProbe addressProbe;
   final ExtendedLeaseMarker extendedLeaseMarker;
   final QueueingLimit queueingLimit = new QueueingLimit();
   final ClockEstimator clockEstimator = new ClockEstimator();
@@ -115,6 +116,9 @@ final class HostContext {
         stored == null || foundingQuorum != null
             ? Placement.createEmpty(configuredPlacement.clusterId(), List.of())
             : stored;
+    addressProbe =
+        new AddressProbe(
+            this, requireNonNull(configuredPlacement.findMember(nodeId)).peerAddress());
     this.bootHistory =
         new BootHistory(
             metadata,

@@ -66,7 +66,7 @@ class MemberCommandsTest {
                   .asString())
           .endsWith("Z");
       assertThat(runCommand(joiner, "status").expectSuccess())
-          .contains("Under-replicated partitions: [0, 1, 2]", "active, unreachable")
+          .contains("Under-replicated partitions: [0, 1, 2]", "active, dead")
           .doesNotContain("enable-calls");
     }
   }

@@ -38,6 +38,10 @@ public final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Placement.Member member;
+
+  /** The addresses on which the node listens, which differ from those of a duplicated member. */
+  private final Placement.Member listener;
+
   private NodeStorage storage;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
@@ -55,6 +59,11 @@ public final class SimulatedNode {
   private Predicate<Throwable> expectedFailure = _ -> false;
 
   SimulatedNode(SimulatedCluster cluster, Placement.Member member) {
+    this(cluster, member, member);
+  }
+
+  SimulatedNode(SimulatedCluster cluster, Placement.Member member, Placement.Member listener) {
+    this.listener = listener;
     this.cluster = cluster;
     application = cluster.getApplication();
     archive = cluster.getArchive();
@@ -193,7 +202,7 @@ public final class SimulatedNode {
   }
 
   public String getHost() {
-    return member.peerAddress().substring(0, member.peerAddress().lastIndexOf(':'));
+    return listener.peerAddress().substring(0, listener.peerAddress().lastIndexOf(':'));
   }
 
   public String getClientAddress() {
@@ -329,7 +338,7 @@ public final class SimulatedNode {
                         callId,
                         request,
                         traceContext,
-                        result -> process.execute(() -> callback.accept(result))),
+                        new ProcessReceiver(process, callback)),
             () -> EnumSet.copyOf(shortages),
             () -> maxRowBytes,
             archive == null
@@ -362,9 +371,12 @@ public final class SimulatedNode {
     node = newNode;
     newNode.start();
     network.listen(
-        member.peerAddress(), process, newNode.getPeerListener(), ReplicationHost::formatPeerFrame);
+        listener.peerAddress(),
+        process,
+        newNode.getPeerListener(),
+        ReplicationHost::formatPeerFrame);
     network.listen(
-        member.clientAddress(),
+        listener.clientAddress(),
         process,
         newNode.getClientListener(),
         frame -> FrameCodec.decode(frame).toString());
