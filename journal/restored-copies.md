@@ -1,5 +1,7 @@
 # Restored copies
 
+[One online command](recovery.md) has replaced `trust-data-directory`, `force-recover` and the first election below. The id ranges and the detection of copies remain.
+
 ## Problem
 
 An independent check restored old copies of all data directories, trusted them and resent its input. 100 loads

@@ -6,3 +6,5 @@
 - **What cannot be fixed:** while node 4 and every node that knows it are down, nodes 1 to 3 have the same disks and get the same messages as in a cluster that never had a node 4. There the documents promise that they serve. No algorithm can serve in one run and wait in the other. Once both histories have acknowledged events, only an operator can choose. The tester's script expects node 4's events after the copies have served for 25 s, so it still reports the stop.
 - **Tests:** `StaleCopyTest.newReplicaThatStartsWithTheCopiesLeads` and `newReplicaThatStartsAfterTheCopiesStopsAndKeepsItsEvents`. `copiesFromBeforeAMoveWaitForTheNewReplica` is the expected failure for the rest.
 - **Cost:** every recovery takes 3 s longer, and waits for joining replicas too.
+
+**Since [the online recovery](../recovery.md):** Copies serve only after a recovery that has polled every known member, and a replica that it missed is kept (`StaleCopyTest`).

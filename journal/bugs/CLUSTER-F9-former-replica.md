@@ -7,3 +7,5 @@
 - **What cannot be fixed:** while node 4 is down or cut off, node 3 cannot tell this run from one in which it is the last survivor, and must serve. The same holds after `node remove`, once node 4's own recovery has ended, because nobody contacts a removed node then.
 - **Tests:** `StaleCopyTest.forcedRecoveryOnAFormerReplicaElectsNoSecondLeader`, `formerReplicaIsToldOfAReplacementThatItDoesNotKnow`, `formerReplicaThatHasServedAloneIsNotDeleted` and `formerReplicaThatMissedARecoveryDeletesItsReplica`.
 - **Cost:** one connection attempt per silent member and report interval.
+
+**Since [the online recovery](../recovery.md):** A recovery refuses silent members, and has one source (`StaleCopyTest`).

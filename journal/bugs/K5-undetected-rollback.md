@@ -20,3 +20,5 @@
 - **Fix:** at format 3, every node remembers the position of each node that sends to it. Such a memory can predate a later loss, so it counts only if its boot number is at most 64 above the current one. A loss restarts those numbers from the clock in milliseconds.
 - **Test:** `StaleCopyTest.blockLevelRollbackOfOneCopysetWaitsForTheOperator`.
 - **Cost and limits:** up to one small metadata write per second and sender. A rollback to before the node's last loss or restore is still left to the peers. The argument above holds if all witnesses are rolled back or unreachable.
+
+**Since [the online recovery](../recovery.md):** With an archive, a start compares the log with it (`ArchiveCheckTest`). Without one, the argument above stands.

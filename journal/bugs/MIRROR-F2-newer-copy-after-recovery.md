@@ -13,3 +13,5 @@
 - **Cost:** a round trip per missed recovery, and one write before the snapshot. A copy whose only newer entries hold no event also exits.
 - **Limit:** the previous release stores no points and answers no query. If it leads, or applied a recovery that has left the retained log, only the two
   earlier checks apply. Refusing then would also stop every older copy.
+
+**Since [the online recovery](../recovery.md):** The points are in the placement, and an unknown one includes nothing (`LateCopyTest`).

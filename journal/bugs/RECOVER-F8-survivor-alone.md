@@ -1,4 +1,4 @@
-# RECOVER-F8: a survivor with a fast clock runs alone (partly fixed)
+# RECOVER-F8: a survivor with a fast clock runs alone
 
 - **Found by** the independent recovery tester. The survivor's clock was 3 hours ahead, and the empty nodes started 10 s after it. 0 of 40 later timers fired within 12 s. Earlier timers fired early.
 - **Cause:** alone, the survivor has only its own clock ([CORE-F4](CORE-F4-survivor-clock.md)), and a partition's time never decreases.
@@ -7,3 +7,5 @@
 - **Rejected, by reading:** arming later timers below the partition's time. The timer index treats everything up to that time as passed.
 - **Tests:** in `StaleCopyTest`, `survivorWithAFastClockFiresNoTimerEarly`, `timersFireAfterASurvivorWithAFastClockHasRunAlone` and `survivorWithARightClockFiresItsOverdueTimer`. `timersFireAfterASurvivorWithAFastClockHasProcessedInputAlone` is the expected failure for the rest.
 - **Cost and limits:** with a right clock, a sole survivor's timers are late by the outage until the confirmation; their calls and messages would wait for `enable-calls` anyway. They then fire as due timers, without the pacing of overdue ones. With `timers.grace-period = 0`, the timer clock is not stored, so a restart after an input continues from the survivor's clock.
+
+**Since [the online recovery](../recovery.md):** A sole survivor takes no input until a second clock agrees (`SurvivorClockTest`).

@@ -14,3 +14,5 @@
 - **Not tried:** making the placement's replicas the voters in `RaftContext.excludeMissingMembers`. Unless limited to the control group, it would let empty
   replicas of a partition serve before a retained copy rejoins. No independent test of a change to elections was possible any more.
 - **Wrong guess:** the test first used `SimulatedCluster.findLeader`, which never reports the control group's leader.
+
+**Since [the online recovery](../recovery.md):** Every recovery founds the control group again, on any node (`EmptyControlGroupTest`).

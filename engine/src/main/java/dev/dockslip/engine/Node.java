@@ -128,7 +128,8 @@ public final class Node {
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients =
-        new ClientConnections(nodeId, application, partitions, controlPlane, recovery, callScheduler, previews);
+        new ClientConnections(
+            nodeId, application, partitions, controlPlane, recovery, callScheduler, previews);
     peers =
         new PeerMessages(
             replication, partitions, controlPlane, recovery, callScheduler, shortages, shutdown);

@@ -15,7 +15,9 @@ public final class EntryChanges {
     long time = 0;
     boolean hasChange = false;
     for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
-      if (cursor.isWrite() && cursor.hasKeyPrefix(HEADER_KEY) && cursor.copyKey().length == HEADER_KEY.length) {
+      if (cursor.isWrite()
+          && cursor.hasKeyPrefix(HEADER_KEY)
+          && cursor.copyKey().length == HEADER_KEY.length) {
         time = PartitionHeader.decode(cursor.copyValue()).time;
       } else {
         hasChange |= !cursor.hasKeyPrefix(HANDOVER_PREFIX);

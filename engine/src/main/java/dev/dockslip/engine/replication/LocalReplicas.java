@@ -171,10 +171,11 @@ final class LocalReplicas {
   private void createReplica(Placement.Partition group, PartitionStore store) {
     host.metadata.putDeletionPending(group.id(), false);
     PartitionLog log = getLog(group.id());
-long lastTerm = Math.max(log.getTerm(log.getLastIndex()), store.getCheckpoint().term());
-boolean isCurrent = !isInOtherRecovery(group) && Terms.getRecoveryId(lastTerm) == getRecoveryId(group);
-CopySummary summary = isCurrent ? null : readSummary(group.id(), store);
-if (summary != null && !canOpen(group, summary)) {
+    long lastTerm = Math.max(log.getTerm(log.getLastIndex()), store.getCheckpoint().term());
+    boolean isCurrent =
+        !isInOtherRecovery(group) && Terms.getRecoveryId(lastTerm) == getRecoveryId(group);
+    CopySummary summary = isCurrent ? null : readSummary(group.id(), store);
+    if (summary != null && !canOpen(group, summary)) {
       store.close();
       retainCopy(group.id(), summary);
       return;
@@ -188,7 +189,8 @@ if (summary != null && !canOpen(group, summary)) {
             getStoreExecutor(group.id()),
             handle -> host.listener.createStateMachine(group.id(), handle));
     host.replicas.put(group.id(), replica);
-    if (summary != null && isInOtherRecovery(group)) { applyRecovery(group, replica, summary);
+    if (summary != null && isInOtherRecovery(group)) {
+      applyRecovery(group, replica, summary);
     }
     replica.announceStore();
   }

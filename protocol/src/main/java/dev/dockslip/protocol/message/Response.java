@@ -413,6 +413,7 @@ public sealed interface Response extends Message {
    * @param recoveryId the sender's, when it created the outbox
    */
   record MessageFlow(int partition, int recoveryId, long lastSequence, long acknowledgedSequence) {}
+
   /** The calls of a node, for each service of its application. */
   record Services(List<ServiceSample> services) implements Response {}
 }

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.mutation;
 
+import java.lang.classfile.instruction.InvokeInstruction;
+
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -111,10 +113,14 @@ enum Mutation {
   OUTBOX_REUSED_AFTER_RECOVERY(
       Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
-  OLD_COPIES_OUTVOTE_NEWEST(
-      Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isFirstElection", 0),
+  OLDEST_COPY_IS_THE_SOURCE(
+      new Rewrite("engine.recovery.RecoveryPlanner.findNewestCopy", "max",
+          (code, instruction) -> {
+            InvokeInstruction call = (InvokeInstruction) instruction;
+            code.invokeinterface(call.owner().asSymbol(), "min", call.typeSymbol());
+          }),
       "RecoveryCompletes"),
-  OPEN_BLOCKS_NOT_COUNTED(
+OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
       "NoFatalError"),
 
