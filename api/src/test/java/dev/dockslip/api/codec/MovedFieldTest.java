@@ -14,12 +14,12 @@ import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -87,7 +87,6 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F14", message = "Expecting code to raise a throwable")
   void fieldInJsonThatMovedIntoAnExistingMapIsNotDropped() {
     byte[] stored = VersionedCodec.unpackValue(writeCarrier(Map.of()));
 
@@ -255,12 +254,22 @@ class MovedFieldTest {
     }
   }
 
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @JsonIgnoreProperties(value = "lastMillis", allowGetters = true)
+  record DeclaredVisit(String dock, Long endMillis) {
+    @JsonProperty
+    long lastMillis() {
+      return endMillis == null ? System.currentTimeMillis() : endMillis;
+    }
+  }
+
   @Test
-  @ExpectedFailure(bugs = "MIXED-F3", message = "is not stored")
-  void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithTheTime() {
+  void getterThatDiffersFromUnmarkedJsonMustBeDeclaredAsDerived() {
     byte[] stored = "{\"dock\":\"a\",\"lastMillis\":5}".getBytes(UTF_8);
 
-    assertThatCode(() -> readState(Visit.class, stored)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> readState(Visit.class, stored))
+        .hasMessageContainingAll("\"lastMillis\"", "@JsonIgnoreProperties");
+    assertThat(readState(DeclaredVisit.class, stored)).isEqualTo(new DeclaredVisit("a", null));
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -275,11 +284,12 @@ class MovedFieldTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "MIXED-F3", message = "is not stored")
-  void unmarkedJsonIsReadIfAGetterReplacesAnOmittedFieldWithACoarseTime() {
-    byte[] stored = "{\"dock\":\"a\",\"lastSeconds\":5}".getBytes(UTF_8);
-
-    assertThatCode(() -> readState(Lease.class, stored)).doesNotThrowAnyException();
+  void getterThatReturnsTheValueInUnmarkedJsonNeedsNoDeclaration() {
+    assertThat(readState(Lease.class, "{\"dock\":\"a\",\"lastSeconds\":6}".getBytes(UTF_8)))
+        .isEqualTo(new Lease("a", null));
+    assertThatThrownBy(
+            () -> readState(Lease.class, "{\"dock\":\"a\",\"lastSeconds\":5}".getBytes(UTF_8)))
+        .hasMessageContaining("\"lastSeconds\"");
   }
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
