@@ -6,4 +6,4 @@
 - **Rejected:** taking any link time without a checksum as evidence would also apply to directories of `3f50a6f`, which encodes none. A truncated time alone is no evidence either: `touch` and a file system with whole seconds produce it.
 - **Left to [K5](K5-undetected-rollback.md):** a restore that also changes `identity`.
 - **Tests:** `WriteAheadLogFileTest.detectsARestoreInPlaceOfABackupWithTruncatedTimes`, and more cases of `doesNotReportAttributesThatChangeAfterACrash`.
-- **Cost:** a false positive, IDENTITY-F2, which an independent tester constructed. After a crash, `touch -h` with a time before 2004 on the link, and `chmod` on the manifests alone, make an intact directory a copy. Nothing is lost, so the fix stays. `doesNotReportAnOldLinkTimeTogetherWithChangedManifestModes` is the expected failure.
+- **Cost:** a false positive, IDENTITY-F2, which an independent tester constructed. After a crash, `touch -h` with a time before 2004 on the link, and `chmod` on the manifests alone, make an intact directory a copy. A truncated time now counts only within 2^26 of the manifest's generation, which leaves only dates of the early 1970s (`doesNotReportAnOldLinkTimeTogetherWithChangedManifestModes`). The archive cannot decide this instead, since a real copy may match it and still lack the last second.

@@ -32,6 +32,13 @@ final class DirectoryIdentity {
   /** Keeps the seconds of a link's time in the past. */
   private static final long GENERATION_MODULUS = 1L << 30;
 
+  /**
+   * The most batches between a backup's copies of the link and of the manifests, which lie in one
+   * directory. A truncated time has no checksum, so only this tells it from one that {@code touch}
+   * has set.
+   */
+  private static final long MAX_BACKUP_GENERATION_COUNT = 1L << 26;
+
   private static final int MICROS_PER_SECOND = 1_000_000;
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
@@ -62,7 +69,7 @@ final class DirectoryIdentity {
     for (String link : listLinks()) {
       if (parseGeneration(link) > manifest.generation()
           || encodesLaterGeneration(disk.getLinkTime(link), manifest.generation())
-          || (parseGeneration(link) < manifest.generation() && hasRestoredTimes(link))) {
+          || (parseGeneration(link) < manifest.generation() && hasRestoredTimes(link, manifest))) {
         return false;
       }
     }
@@ -150,9 +157,14 @@ final class DirectoryIdentity {
    * while the identity file was not. {@code rsync -a --inplace} does that, since it skips equal
    * files. A recursive change of owners, modes or labels includes the identity file.
    */
-  private boolean hasRestoredTimes(String link) throws IOException {
+  private boolean hasRestoredTimes(String link, Manifest manifest) throws IOException {
     Instant linkTime = disk.getLinkTime(link);
-    boolean isTruncated = encodesTruncatedGeneration(linkTime, parseGeneration(link));
+    boolean isTruncated =
+        encodesTruncatedGeneration(linkTime, parseGeneration(link))
+            && Math.abs(
+                    linkTime.getEpochSecond()
+                        - Math.floorMod(manifest.generation(), GENERATION_MODULUS))
+                <= MAX_BACKUP_GENERATION_COUNT;
     if (!isTruncated && !encodesGeneration(linkTime)) {
       return false;
     }

@@ -133,7 +133,6 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
   }
 
   @Test
-  @ExpectedFailure(bugs = "IDENTITY-F2", message = "expected: INTACT.*but was: COPIED")
   void doesNotReportAnOldLinkTimeTogetherWithChangedManifestModes() throws Exception {
     doesNotReportAttributesThatChangeAfterACrash(
         "touch -h -d 2001-01-01 data/log/generation-1; chmod go-rwx data/log/manifest-?");

@@ -1,7 +1,6 @@
 package dev.dockslip.verification.simulation.mutation;
 
 import java.lang.classfile.instruction.InvokeInstruction;
-
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -114,13 +113,15 @@ enum Mutation {
       Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
   OLDEST_COPY_IS_THE_SOURCE(
-      new Rewrite("engine.recovery.RecoveryPlanner.findNewestCopy", "max",
+      new Rewrite(
+          "engine.recovery.RecoveryPlanner.findNewestCopy",
+          "max",
           (code, instruction) -> {
             InvokeInstruction call = (InvokeInstruction) instruction;
             code.invokeinterface(call.owner().asSymbol(), "min", call.typeSymbol());
           }),
       "RecoveryCompletes"),
-OPEN_BLOCKS_NOT_COUNTED(
+  OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
       "NoFatalError"),
 
