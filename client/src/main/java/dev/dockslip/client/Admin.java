@@ -350,10 +350,10 @@ public final class Admin {
   /** Reports what the partitions with suspended calls have lost in a recovery or a restore. */
   public CompletableFuture<LossReport> getLossReport() {
     // A sender's acknowledgements are compared with what its receiver has at a later time.
-    return readLosses(listPartitions())
+    return readLosses(listPartitions(), List.of())
         .thenCompose(
             senders ->
-                readLosses(List.copyOf(senders.keySet()))
+                readLosses(List.copyOf(senders.keySet()), LossReport.listRecoveryIds(senders))
                     .thenApply(
                         receivers -> LossReport.create(listPartitions(), senders, receivers)));
   }
@@ -379,13 +379,13 @@ public final class Admin {
 
   /** Omits the partitions that do not answer within the request timeout. */
   private CompletableFuture<Map<Integer, Response.PartitionLoss>> readLosses(
-      List<Integer> partitions) {
+      List<Integer> partitions, List<Integer> recoveryIds) {
     Map<Integer, Response.PartitionLoss> losses = new ConcurrentSkipListMap<>();
     return callPartitions(
             partitions,
             partition ->
                 router
-                    .call(new Request.GetLoss(partition), Response.PartitionLoss.class)
+                    .call(new Request.GetLoss(partition, recoveryIds), Response.PartitionLoss.class)
                     .thenAccept(loss -> losses.put(partition, loss))
                     .exceptionallyCompose(
                         failure ->

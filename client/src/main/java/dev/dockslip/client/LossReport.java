@@ -57,6 +57,14 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
         partitions.stream().filter(partition -> !receivers.containsKey(partition)).toList());
   }
 
+  static List<Integer> listRecoveryIds(Map<Integer, Response.PartitionLoss> senders) {
+    return senders.values().stream()
+        .flatMap(loss -> loss.sent().stream())
+        .map(Response.MessageFlow::recoveryId)
+        .distinct()
+        .toList();
+  }
+
   /** Adds the gaps that the senders have not reported to the receiver yet. */
   private static long countLostMessages(
       int partition,

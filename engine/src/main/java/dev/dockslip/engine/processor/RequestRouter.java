@@ -76,10 +76,6 @@ final class RequestRouter {
             Request.SubmitEvent _,
             Request.OpenProducer _,
             Request.OpenNamedProducer _ -> {
-          // Idle producers and senders of messages send empty batches by themselves.
-          if (!(request instanceof Request.Produce batch && batch.inputs().isEmpty())) {
-            context.clock().recordInput();
-          }
           admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         }
         case Request.AnnounceInputs announcement ->
@@ -129,9 +125,10 @@ final class RequestRouter {
         case Request.ListOpenCalls list ->
             answerListing(caller, list, () -> calls.queries().listOpenCalls(list));
         case Request.Purge purge -> context.respondAfterCommit(caller, purges.purgePage(purge));
-        case Request.GetLoss _ ->
+        case Request.GetLoss query ->
             context.respondAfterCommit(
-                caller, RecoveryLoss.createReport(context, streams.getOutboxes()));
+                caller,
+                RecoveryLoss.createReport(context, streams.getOutboxes(), query.recoveryIds()));
         case Request.EnableCalls enable ->
             runCommand(caller, () -> RecoveryLoss.acceptLoss(context, enable.recoveryId()));
         case Request.GetPartitionStatus _ ->

@@ -16,7 +16,8 @@ import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record RecoveryLoss(
     int recoveryId, int firstRecoveryId, long startTime, long endTime, long lostMessageCount) {
   private static final int ROW_VERSION = 1;
+  private static final int MAX_RECOVERY_ID_COUNT = 1_000;
   private static final byte[] ROW_KEY = Table.RECOVERY_LOSS.getPrefix();
 
   /**
@@ -74,16 +76,23 @@ public record RecoveryLoss(
 
   /** Reports the loss, and how far this partition has sent and received messages. */
   public static Response.PartitionLoss createReport(
-      LeaderContext context, Collection<Outbox> outboxes) {
+      LeaderContext context, Collection<Outbox> outboxes, List<Integer> senderRecoveryIds) {
+    if (senderRecoveryIds.size() > MAX_RECOVERY_ID_COUNT) {
+      throw new RequestException(
+          ErrorCode.INVALID_REQUEST,
+          "the request has %d recovery ids, above the limit of %d"
+              .formatted(senderRecoveryIds.size(), MAX_RECOVERY_ID_COUNT));
+    }
     Journal journal = context.journal();
     RecoveryLoss stored = loadLoss(journal);
     RecoveryLoss loss =
         stored != null ? stored : new RecoveryLoss(journal.getHeader().recoveryId, 0, 0, 0, 0);
     List<Response.MessageFlow> received = new ArrayList<>();
     for (Placement.Partition source : context.host().getPlacement().partitions()) {
-      for (int recoveryId :
-          Stream.concat(Stream.of(0), source.recoveries().stream().map(Placement.Recovery::id))
-              .toList()) {
+      Set<Integer> recoveryIds = new TreeSet<>(senderRecoveryIds);
+      recoveryIds.add(0);
+      source.recoveries().forEach(recovery -> recoveryIds.add(recovery.id()));
+      for (int recoveryId : recoveryIds) {
         long position =
             ProducerRow.readOutboxPosition(journal, Outbox.createId(source.id(), recoveryId));
         if (position > 0) {

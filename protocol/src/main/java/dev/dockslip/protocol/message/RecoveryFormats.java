@@ -43,8 +43,13 @@ final class RecoveryFormats {
           new MessageFormat<>(
               106,
               Request.GetLoss.class,
-              (request, writer) -> writer.writeVarint(request.partition()),
-              reader -> new Request.GetLoss(reader.readVarintAsInt())),
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeList(request.recoveryIds(), (id, target) -> target.writeVarint(id)),
+              reader ->
+                  new Request.GetLoss(
+                      reader.readVarintAsInt(), reader.readList(ByteReader::readVarintAsInt))),
           new MessageFormat<>(
               231,
               Response.PartitionLoss.class,

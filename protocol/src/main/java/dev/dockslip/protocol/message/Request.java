@@ -370,8 +370,12 @@ public sealed interface Request extends Message {
     BLOCKED_TIMER
   }
 
-  /** Answered by {@link Response.PartitionLoss}. */
-  record GetLoss(int partition) implements ToPartition {}
+  /**
+   * Answered by {@link Response.PartitionLoss}.
+   *
+   * @param recoveryIds those of senders' outboxes, since a restored placement lists no earlier ones
+   */
+  record GetLoss(int partition, List<Integer> recoveryIds) implements ToPartition {}
 
   /**
    * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes

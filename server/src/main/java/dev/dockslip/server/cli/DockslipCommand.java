@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
@@ -58,6 +59,7 @@ public final class DockslipCommand {
           NodeCommands.MarkRestored.class,
           RecoverCommand.class,
           RecoveryCommands.SkipArchiveCheck.class,
+          RestoreCommand.class,
           RecoveryCommands.EnableCalls.class);
 
   @Option(
@@ -163,6 +165,7 @@ public final class DockslipCommand {
               IllegalArgumentException _,
               IllegalStateException _,
               UncheckedIOException _,
+              ArchiveException _,
               StateStoreException _ ->
               String.valueOf(failure.getMessage());
           case IOException _ -> failure.toString();
