@@ -31,9 +31,4 @@ public final class Terms {
     long minId = getRecoveryId(lastTerm) + 1L;
     return Math.max(candidateId, minId + Math.floorMod(candidateId - minId, RECOVERY_ID_STEP));
   }
-
-  /** Returns whether {@code term} has a lower recovery id than {@code currentTerm}. */
-  public static boolean isBeforeRecovery(long term, long currentTerm) {
-    return getRecoveryId(term) < getRecoveryId(currentTerm);
-  }
 }

@@ -10,7 +10,6 @@ import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.metrics.EngineMetrics;
-import dev.dockslip.engine.replication.ForcedRecovery;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
@@ -89,19 +88,13 @@ public final class SimulatedNode {
         });
   }
 
-  /** Runs {@code force-recover} on the storage of this node, which must be down. */
-  public ForcedRecovery.Result forceRecover(Set<Integer> lostIds) {
-    return updateLog(
-        log ->
-            ForcedRecovery.recoverGroups(
-                log, storage.stateStore(), member.id(), lostIds, getWallClockTime()));
-  }
-
-  /** Runs {@code trust-data-directory} on the storage of this node, which must be down. */
-  public void trustStorage() {
+  /** Runs {@code mark-restored} on the storage of this node, which must be down. */
+  public void markRestored() {
     updateLog(
         log -> {
-          LogTrust.trustStore(log, member.id(), cluster.getPlacement(), getWallClockTime());
+          LogTrust.markRestored(
+              log, member.id(), cluster.getPlacement().clusterId(), getWallClockTime());
+
           return true;
         });
   }
@@ -126,15 +119,6 @@ public final class SimulatedNode {
   public void destroy() {
     losePower();
     isDestroyed = true;
-  }
-
-  /** Overwrites a value of the log's metadata on this node, which must be down. */
-  public void putLogMetadata(String name, byte[] value) {
-    updateLog(
-        log -> {
-          log.putMetadata(name, value);
-          return true;
-        });
   }
 
   /** Starts a process on the current storage, unless one is running. */

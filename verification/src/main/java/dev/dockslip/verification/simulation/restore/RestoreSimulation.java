@@ -192,7 +192,14 @@ public final class RestoreSimulation {
       checkSteps(client, /* isResent= */ true, plan);
     }
     history.recordCallsEnabled();
-    var _ = awaitResult("calls are enabled", client.getAdmin().enableCalls().thenApply(_ -> true));
+    var _ =
+        awaitResult(
+            "calls are enabled",
+            client
+                .getAdmin()
+                .getLossReport()
+                .thenCompose(client.getAdmin()::enableCalls)
+                .thenApply(_ -> true));
     checkSteps(client, /* isResent= */ false, plan);
     resendSources();
     checkSteps(client, /* isResent= */ true, plan);
