@@ -2,6 +2,7 @@ package dev.dockslip.server;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
+import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyType;
@@ -92,7 +93,13 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
         events.put(event.id(), events.get(event.id()).orElse(event));
       }
       case SET_TIMER -> context.timers().set("timer", TIMER_DELAY, KEYS.eventCodec(), event);
-      case CALL -> addEvent(context, context.call("call", ECHO, event));
+      case CALL -> {
+        try {
+          addEvent(context, context.call("call", ECHO, event, TIMER_DELAY));
+        } catch (CallTimeoutException _) {
+          // The result arrives in onCallResult.
+        }
+      }
       case FAIL -> throw new TerminalException("the event has operation FAIL");
       case CALL_ASYNC -> context.callAsync("call", ECHO, event);
       case SEND ->
