@@ -21,9 +21,12 @@ public final class Diagnostics {
   /** Returns the ends of the timeline and of each log and text file in {@code directory}. */
   public static String describeRun(Path directory) throws IOException {
     StringBuilder text = new StringBuilder();
-    List<String> timeline = readLines(directory.resolve(CheckedRun.TIMELINE_FILE));
+    Path timelineFile = directory.resolve(CheckedRun.TIMELINE_FILE);
+if (Files.exists(timelineFile)) {
+List<String> timeline = readLines(timelineFile);
     text.append(timeline.getFirst()).append('\n');
     appendLastLines(text, timeline.subList(1, timeline.size()), TIMELINE_LINE_COUNT);
+}
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
         if (file.toString().endsWith(".log") || file.toString().endsWith(".txt")) {

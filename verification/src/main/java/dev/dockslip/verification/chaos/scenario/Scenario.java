@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.scenario;
 
+import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
@@ -34,7 +35,8 @@ public enum Scenario {
   INTERFACES,
   OPERATOR,
   POISON,
-  RANDOM;
+RESTORE,
+RANDOM;
 
   /** The ports of the cluster, and two for the mock services. */
   public static final int PORT_COUNT = FaultyCluster.PORT_COUNT + 2;
@@ -48,7 +50,8 @@ public enum Scenario {
   /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
   public Report runScenario(RunSettings settings, int basePort)
       throws IOException, InterruptedException {
-    var servicesAddress =
+    if (this == RESTORE) { return RestoreScenario.runScenario(settings, basePort, basePort + FaultyCluster.PORT_COUNT); }
+var servicesAddress =
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), basePort + FaultyCluster.PORT_COUNT);
     try (CheckedRun run = new CheckedRun(settings, servicesAddress, Duration.ZERO);
@@ -91,7 +94,8 @@ public enum Scenario {
       case INTERFACES -> new InterfaceFaults(context).runScenario();
       case OPERATOR -> new OperatorFaults(context).runScenario();
       case POISON -> new PoisonInputs(context).runScenario();
-      case RANDOM -> new RandomFaults(context).runScenario();
+      case RESTORE -> throw new IllegalStateException("the restore scenario has its own clusters");
+case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
 
