@@ -1,16 +1,17 @@
 package dev.dockslip.verification.chaos.restore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetSocketAddress;
 
 /** The services of {@link TallyApplication}. They remember the call ids of each position. */
 final class CallRecorder implements AutoCloseable {
@@ -22,7 +23,9 @@ final class CallRecorder implements AutoCloseable {
   private final AtomicLong textAttemptCount = new AtomicLong();
 
   CallRecorder(int port) throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), ACCEPT_BACKLOG);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), ACCEPT_BACKLOG);
     server.createContext("/", this::recordCall);
     server.start();
   }

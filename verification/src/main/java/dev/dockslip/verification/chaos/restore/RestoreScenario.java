@@ -1,6 +1,7 @@
 package dev.dockslip.verification.chaos.restore;
 
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.DockslipClient;
@@ -10,12 +11,15 @@ import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.verification.chaos.checker.Violations;
 import dev.dockslip.verification.chaos.fault.DataDirectories;
 import dev.dockslip.verification.chaos.load.Progress;
+import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -29,9 +33,6 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
-import dev.dockslip.verification.chaos.checker.Violations;
-import dev.dockslip.verification.chaos.run.Report;
 
 /**
  * Destroys three nodes and their disks under load, and restores onto another number of nodes. The
@@ -61,24 +62,31 @@ public final class RestoreScenario {
     random = new SplittableRandom(settings.seed());
   }
 
-  /** Runs the scenario with the nodes from {@code basePort} on, and the services on another port. */
+  /**
+   * Runs the scenario with the nodes from {@code basePort} on, and the services on another port.
+   */
   public static Report runScenario(RunSettings settings, int basePort, int servicesPort)
       throws IOException {
     try (CallRecorder services = new CallRecorder(servicesPort)) {
       RestoreScenario scenario = new RestoreScenario(settings, basePort, services);
       try {
         scenario.runSteps();
-      } catch (IllegalStateException | UncheckedIOException | CompletionException | DockslipException failure) {
+      } catch (IllegalStateException
+          | UncheckedIOException
+          | CompletionException
+          | DockslipException failure) {
         scenario.violations.createReporter("PROGRESS").report("the scenario ended early", failure);
       }
-      return new Report(scenario.violations.getCounts(), scenario.violations.getExamples(), scenario.figures);
+      return new Report(
+          scenario.violations.getCounts(), scenario.violations.getExamples(), scenario.figures);
     }
   }
 
   private void runSteps() {
     SourceLoad load;
     long destructionTime;
-    try (LocalCluster cluster = configureCluster(settings.directory().resolve("destroyed")).start()) {
+    try (LocalCluster cluster =
+        configureCluster(settings.directory().resolve("destroyed")).start()) {
       load =
           new SourceLoad(
               DockslipClient.connect(cluster.getClientAddresses()),
@@ -104,7 +112,8 @@ public final class RestoreScenario {
         checkTexts(client, textAttemptCount);
       }
     }
-    figures.put("call_attempt_count", services.getHoldAttemptCount() + services.getTextAttemptCount());
+    figures.put(
+        "call_attempt_count", services.getHoldAttemptCount() + services.getTextAttemptCount());
   }
 
   /** A node is replaced on the way, so that other leaders continue its uploads. */
@@ -125,7 +134,8 @@ public final class RestoreScenario {
   private void awaitLoad(SourceLoad load, double seconds) {
     long endCount = load.getAcknowledgedCount() + (long) (seconds * settings.eventsPerSecond());
     Progress.awaitCompletion(
-        () -> Math.max(0, endCount - load.getAcknowledgedCount()), () -> "the load is acknowledged");
+        () -> Math.max(0, endCount - load.getAcknowledgedCount()),
+        () -> "the load is acknowledged");
   }
 
   private LocalCluster restoreCluster() {
@@ -133,7 +143,9 @@ public final class RestoreScenario {
     LOGGER.info("Restoring onto {} nodes", nodeCount);
     return configureCluster(settings.directory())
         .nodeCount(nodeCount)
-        .founder(configurations -> plan = ClusterRestore.restoreAllNodes(RestoreTarget.LATEST, configurations))
+        .founder(
+            configurations ->
+                plan = ClusterRestore.restoreAllNodes(RestoreTarget.LATEST, configurations))
         .create();
   }
 
@@ -142,7 +154,8 @@ public final class RestoreScenario {
         .basePort(basePort)
         .partitionCount(settings.chooseBySize(12, 6))
         .jvmOptions(
-            settings.chooseBySize(JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1")))
+            settings.chooseBySize(
+                JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1")))
         .applicationProvider(TallyApplication.class)
         .applicationProperty(TallyApplication.SERVICES_URL_PROPERTY, services.getUri().toString())
         .applicationProperty(TallyApplication.KEY_COUNT_PROPERTY, Integer.toString(keyCount))
@@ -152,7 +165,9 @@ public final class RestoreScenario {
         .setting("archive.upload-interval", settings.chooseBySize("1s", "250ms"));
   }
 
-  /** Waits for the messages and timers that are pending. A wrong state ends the wait by its timeout. */
+  /**
+   * Waits for the messages and timers that are pending. A wrong state ends the wait by its timeout.
+   */
   private Tallies awaitConsistentTallies(DockslipClient client, SourceLoad load) {
     List<Tallies> reads = new ArrayList<>();
     try {
@@ -166,7 +181,8 @@ public final class RestoreScenario {
           () -> "the keys are consistent");
     } catch (IllegalStateException timeout) {
       Violations.Reporter reporter = violations.createReporter("CONSISTENT_PREFIX");
-      reads.forEach(tallies -> tallies.listInconsistencies(load.getLastPosition()).forEach(reporter::report));
+      reads.forEach(
+          tallies -> tallies.listInconsistencies(load.getLastPosition()).forEach(reporter::report));
       throw timeout;
     }
     return reads.getFirst();
@@ -187,10 +203,15 @@ public final class RestoreScenario {
     if (lostTimes.length > 0 && firstLostTime < reportedTime) {
       violations
           .createReporter("LOST_INTERVAL")
-          .report("an event was acknowledged before the reported interval", firstLostTime, reportedTime);
+          .report(
+              "an event was acknowledged before the reported interval",
+              firstLostTime,
+              reportedTime);
     }
     if (!settings.isShort() && destructionTime - reportedTime > MAX_LOST_MS) {
-      violations.createReporter("reported_lost_ms").report("exceeds " + MAX_LOST_MS, destructionTime - reportedTime);
+      violations
+          .createReporter("reported_lost_ms")
+          .report("exceeds " + MAX_LOST_MS, destructionTime - reportedTime);
     }
   }
 
@@ -202,21 +223,32 @@ public final class RestoreScenario {
     if (tallies.countEvents() != load.getLastPosition()) {
       violations
           .createReporter("INPUT_EXACTLY_ONCE")
-          .report("the applied and the sent events differ in number", tallies.countEvents(), load.getLastPosition());
+          .report(
+              "the applied and the sent events differ in number",
+              tallies.countEvents(),
+              load.getLastPosition());
     }
     long[] holds =
         LongStream.rangeClosed(1, load.getLastPosition())
-            .filter(position -> TallyApplication.getEffect(position) == TallyApplication.Effect.MESSAGE_WITH_HOLD)
+            .filter(
+                position ->
+                    TallyApplication.getEffect(position)
+                        == TallyApplication.Effect.MESSAGE_WITH_HOLD)
             .toArray();
     Progress.awaitCompletion(
-        () -> Arrays.stream(holds).filter(position -> services.getHoldIds(position).isEmpty()).count(),
+        () ->
+            Arrays.stream(holds)
+                .filter(position -> services.getHoldIds(position).isEmpty())
+                .count(),
         () -> "every hold is sent without enable-calls");
     // A second id would be among the calls that are still open.
     Progress.awaitCompletion(() -> countOpenHolds(client), () -> "every hold has its result");
     figures.put("hold_count", (long) holds.length);
     for (long position : holds) {
       if (services.getHoldIds(position).size() > 1) {
-        violations.createReporter("ONE_ID_PER_HOLD").report("a hold has several ids", position, services.getHoldIds(position));
+        violations
+            .createReporter("ONE_ID_PER_HOLD")
+            .report("a hold has several ids", position, services.getHoldIds(position));
       }
     }
   }
@@ -233,6 +265,7 @@ public final class RestoreScenario {
     }
     client.getAdmin().enableCalls().join();
     Progress.awaitCompletion(
-        () -> client.getAdmin().listOpenCalls(Duration.ZERO, Integer.MAX_VALUE).join().size(), () -> "every text is sent");
+        () -> client.getAdmin().listOpenCalls(Duration.ZERO, Integer.MAX_VALUE).join().size(),
+        () -> "every text is sent");
   }
 }

@@ -1,17 +1,18 @@
 package dev.dockslip.verification.chaos.restore;
 
-import dev.dockslip.verification.chaos.history.RunClock;
-import dev.dockslip.verification.chaos.load.Workload;
-import java.util.concurrent.locks.LockSupport;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.load.Workload;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
 /** A named producer that sends consecutive positions at a fixed rate, and can send them again. */
 final class SourceLoad implements AutoCloseable {
   private static final ProducerSettings PRODUCER = ProducerSettings.named("source");
@@ -20,7 +21,9 @@ final class SourceLoad implements AutoCloseable {
   private final DockslipClient client;
   private final Thread thread;
 
-  /** By position minus one: the epoch milliseconds of the acknowledgement, or 0. Guarded by this. */
+  /**
+   * By position minus one: the epoch milliseconds of the acknowledgement, or 0. Guarded by this.
+   */
   private long[] acknowledgementTimes = new long[1024];
 
   private long acknowledgedCount;
@@ -36,7 +39,10 @@ final class SourceLoad implements AutoCloseable {
     this.keyCount = keyCount;
     Producer producer = client.openProducer(PRODUCER);
     thread =
-        Thread.ofPlatform().name("source").daemon().unstarted(() -> sendEvents(producer, eventsPerSecond, maxPendingCount));
+        Thread.ofPlatform()
+            .name("source")
+            .daemon()
+            .unstarted(() -> sendEvents(producer, eventsPerSecond, maxPendingCount));
     thread.start();
   }
 
@@ -79,7 +85,9 @@ final class SourceLoad implements AutoCloseable {
         for (long position = lastPosition + 1; position <= endPosition; position++) {
           long sentPosition = position;
           lastPosition = position;
-          var _ = submitEvent(producer, position).thenAccept(outcome -> recordOutcome(sentPosition, outcome));
+          var _ =
+              submitEvent(producer, position)
+                  .thenAccept(outcome -> recordOutcome(sentPosition, outcome));
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
       }
@@ -90,7 +98,8 @@ final class SourceLoad implements AutoCloseable {
 
   private CompletableFuture<Outcome> submitEvent(Producer producer, long position) {
     String key = Integer.toString(TallyApplication.getKeyIndex(position, keyCount));
-    return producer.submit(Submission.of(TallyApplication.TALLIES, key, position).withPosition(position));
+    return producer.submit(
+        Submission.of(TallyApplication.TALLIES, key, position).withPosition(position));
   }
 
   private synchronized void recordOutcome(long position, Outcome outcome) {

@@ -1,11 +1,11 @@
 package dev.dockslip.verification.chaos.restore;
 
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.verification.chaos.restore.TallyApplication.Tally;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.dockslip.verification.chaos.restore.TallyApplication.Tally;
 
 /** The state of all keys, by key index. */
 record Tallies(List<Tally> tallies) {
@@ -19,7 +19,10 @@ record Tallies(List<Tally> tallies) {
               index ->
                   client
                       .getStateReader()
-                      .readValue(TallyApplication.TALLIES, Integer.toString(index), TallyApplication.TALLY))
+                      .readValue(
+                          TallyApplication.TALLIES,
+                          Integer.toString(index),
+                          TallyApplication.TALLY))
           .toList()
           .forEach(read -> tallies.add(read.join().orElse(Tally.EMPTY)));
     }
@@ -54,7 +57,10 @@ record Tallies(List<Tally> tallies) {
     }
     return IntStream.range(0, keyCount)
         .filter(index -> !tallies.get(index).equals(expected.get(index)))
-        .mapToObj(index -> "key %d has %s, expected %s".formatted(index, tallies.get(index), expected.get(index)))
+        .mapToObj(
+            index ->
+                "key %d has %s, expected %s"
+                    .formatted(index, tallies.get(index), expected.get(index)))
         .toList();
   }
 
@@ -62,7 +68,8 @@ record Tallies(List<Tally> tallies) {
     TallyApplication.Effect effect = TallyApplication.getEffect(position);
     int index = TallyApplication.getKeyIndex(position, tallies.size());
     Tally tally = tallies.get(index).addEvent(position);
-    tallies.set(index, effect == TallyApplication.Effect.MESSAGE_FROM_TIMER ? tally.addTimer() : tally);
+    tallies.set(
+        index, effect == TallyApplication.Effect.MESSAGE_FROM_TIMER ? tally.addTimer() : tally);
     if (effect != TallyApplication.Effect.NONE && effect != TallyApplication.Effect.TEXT) {
       int receiver = TallyApplication.getReceiverIndex(position, tallies.size());
       tallies.set(receiver, tallies.get(receiver).addMessage(position));

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.CallResult;
@@ -16,7 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
+
 /**
  * An event is its position in one source, and its key follows from that. A key's state is a count
  * and a checksum, so the counts of all keys determine what every other value must be.
@@ -36,7 +38,8 @@ public final class TallyApplication implements ApplicationProvider, KeyedHandler
     }
 
     Tally addMessage(long position) {
-      return new Tally(eventCount, eventChecksum, messageChecksum + position * position, timerCount);
+      return new Tally(
+          eventCount, eventChecksum, messageChecksum + position * position, timerCount);
     }
 
     Tally addTimer() {
@@ -93,7 +96,8 @@ public final class TallyApplication implements ApplicationProvider, KeyedHandler
     URI services = URI.create(requireNonNull(properties.get(SERVICES_URL_PROPERTY)));
     return Application.builder()
         .addKeyType(TALLIES, this)
-        .addService(HOLDS, services.resolve(HOLDS.name()), ServicePolicy.DEFAULT.withArchivedIntents())
+        .addService(
+            HOLDS, services.resolve(HOLDS.name()), ServicePolicy.DEFAULT.withArchivedIntents())
         .addService(TEXTS, services.resolve(TEXTS.name()))
         .build();
   }

@@ -22,11 +22,11 @@ public final class Diagnostics {
   public static String describeRun(Path directory) throws IOException {
     StringBuilder text = new StringBuilder();
     Path timelineFile = directory.resolve(CheckedRun.TIMELINE_FILE);
-if (Files.exists(timelineFile)) {
-List<String> timeline = readLines(timelineFile);
-    text.append(timeline.getFirst()).append('\n');
-    appendLastLines(text, timeline.subList(1, timeline.size()), TIMELINE_LINE_COUNT);
-}
+    if (Files.exists(timelineFile)) {
+      List<String> timeline = readLines(timelineFile);
+      text.append(timeline.getFirst()).append('\n');
+      appendLastLines(text, timeline.subList(1, timeline.size()), TIMELINE_LINE_COUNT);
+    }
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
         if (file.toString().endsWith(".log") || file.toString().endsWith(".txt")) {

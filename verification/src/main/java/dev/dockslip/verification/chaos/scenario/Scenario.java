@@ -1,11 +1,11 @@
 package dev.dockslip.verification.chaos.scenario;
 
-import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
@@ -35,8 +35,8 @@ public enum Scenario {
   INTERFACES,
   OPERATOR,
   POISON,
-RESTORE,
-RANDOM;
+  RESTORE,
+  RANDOM;
 
   /** The ports of the cluster, and two for the mock services. */
   public static final int PORT_COUNT = FaultyCluster.PORT_COUNT + 2;
@@ -50,8 +50,10 @@ RANDOM;
   /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
   public Report runScenario(RunSettings settings, int basePort)
       throws IOException, InterruptedException {
-    if (this == RESTORE) { return RestoreScenario.runScenario(settings, basePort, basePort + FaultyCluster.PORT_COUNT); }
-var servicesAddress =
+    if (this == RESTORE) {
+      return RestoreScenario.runScenario(settings, basePort, basePort + FaultyCluster.PORT_COUNT);
+    }
+    var servicesAddress =
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), basePort + FaultyCluster.PORT_COUNT);
     try (CheckedRun run = new CheckedRun(settings, servicesAddress, Duration.ZERO);
@@ -95,7 +97,7 @@ var servicesAddress =
       case OPERATOR -> new OperatorFaults(context).runScenario();
       case POISON -> new PoisonInputs(context).runScenario();
       case RESTORE -> throw new IllegalStateException("the restore scenario has its own clusters");
-case RANDOM -> new RandomFaults(context).runScenario();
+      case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
 

@@ -114,6 +114,20 @@ enum Mutation {
   OLD_COPIES_OUTVOTE_NEWEST(
       Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isFirstElection", 0),
       "RecoveryCompletes"),
+  CUT_IGNORES_UNSENT_MESSAGES(
+      Rewrite.replaceResult(
+          "archive.restore.CutRules.findViolation", "lastSequence", Long.MAX_VALUE),
+      "ConsistentPrefix"),
+  CUT_IGNORES_LOST_MESSAGES(
+      Rewrite.replaceResult("archive.restore.CutRules.findViolation", "acknowledgedSequence", 0L),
+      "ConsistentPrefix"),
+  LOST_INTERVAL_IGNORES_CUT(
+      Rewrite.skip("archive.restore.StreamCursor.moveBack", "PUTFIELD completeTimeMillis"),
+      "LostIntervalIsComplete"),
+  BARRIER_IGNORES_UPLOADS(
+      Rewrite.replaceResult(
+          "engine.archive.ArchiveBarrier.handleProgress", "archivedIndex", Long.MAX_VALUE),
+      "OneIdPerHold"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
       "NoFatalError"),
