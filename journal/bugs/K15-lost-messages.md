@@ -5,3 +5,4 @@
 - **Fix:** the receiver logs the source partition and the number of lost messages when the next batch arrives. At first, a loss therefore stayed silent if no message followed. A sender now sends an empty batch once the placement lists a recovery of the receiver. That needs format 3, and costs one request per such outbox and term.
 - **What cannot be fixed:** a copy of any age can be restored, so resending needs every message ever sent. Any bounded retention fails for an older copy, and no other node has the bytes. The sender's journal shows them within `log.retention`.
 - **Tests:** `RecoveredMessageTest.receiverLogsTheMessagesThatItLost`. `messageThatTheReceiverLostIsSentAgain` remains an expected failure.
+- **Closed for a restore from the [archive](../archive.md),** whose cut moves the sender back to before the delivery (`ArchiveRestoreTest.messageThatTheReceiverLostIsSentAgain`). The limit above remains for a recovery from survivors.

@@ -1,6 +1,7 @@
 # The archive
 
-The code that this entry describes is not on main.
+The archive was built twice. The first version never reached main; its figures and the commits that they cite are marked
+*first version*. [Not built again](#not-built-again) keeps what it learned about journals, expiry and erasure.
 
 ## Problem
 
@@ -18,8 +19,8 @@ the options below were compared by reasoning, and only the chosen one was built.
 
 That holds while an index has one entry. A forced recovery breaks it, so the recovery id is part of a
 stream's name. A restore does too, and two of them can share a second, so each has a timeline with a random part.
-The timeline was first a field of the partition header. A child of a split has no header before its
-activation, and would have written into the founding timeline; it is now in the placement. A cluster that was founded
+In the first version, the timeline was at first a field of the partition header. A child of a split has no header before its
+activation, and would have written into the founding timeline, so it is in the placement. A cluster that was founded
 again has neither, so each new leader compares the archive's last segment with its own log.
 
 Names sort by descending index, because S3 lists only forward, and the newest of 600,000 segments must take one request.
@@ -27,8 +28,8 @@ Names sort by descending index, because S3 lists only forward, and the newest of
 ## The cut
 
 Each partition is moved back while it reflects something that another lacks, which ends at the latest
-consistent cut. The rules need a few rows, and a segment starts with their last values, so planning reads the
-heads of the segments since a snapshot, and only the last few whole.
+consistent cut. The rules need a few rows (`PartitionSummary`), and a segment starts with all their values, so planning reads only the
+last few segments. The uploader decompresses each entry for that. Without it, one machine would read every partition's log since its checkpoint.
 
 | option | verdict |
 | --- | --- |
@@ -36,15 +37,20 @@ heads of the segments since a snapshot, and only the last few whole.
 | Cut all partitions at one time | Their clocks are lower bounds, not causal ones |
 | Repair instead of moving back | Possible for a lost receipt, but not for a message whose sender is lost |
 
-**Clients are a channel too.** We missed that, and 5 of the first 24 simulated runs lost events: a
+**Clients are a channel too.** The first version missed that, and 5 of the first 24 simulated runs lost events: a
 producer's resume position, stored in one partition, covered inputs that another one's point lacked. The cut
 cannot see which partition got which input. Taking the minimum over all partitions would resend from 0 where one
-is idle. A restore at first set the positions back by 5 s. [Resume points](resume-points.md) have replaced that.
+is idle. Now a restore gives every partition a recovery id, and `ProducerIdentity` takes the minimum of what each has settled. Producers report
+their settled position to idle partitions too, so an idle one does not rewind a source (`idlePartitionDoesNotRewindAProducerToItsStart`).
 
 The same runs showed a new outbox overtaking a restored one, and a snapshot that was ahead of the uploaded
 log. Restoring that left a gap of half a second, at which the journals of its keys ended for good.
 
-**A split's copy is a channel too.** The cut allowed a parent's cutover beside a child that had archived none of
+**A forced recovery breaks both rules for good,** unless they know of it. A recovered sender has lost messages that were received, so an outbox of an
+earlier recovery id is exempt. A recovered receiver has lost acknowledged messages, and its position stayed behind until the next
+message, perhaps for ever. It now skips to the sender's position when the sender's probe shows the gap.
+
+**A split's copy is a channel too** (first version). The cut allowed a parent's cutover beside a child that had archived none of
 its imported batches. The parent then copied its rows again, as after a forced recovery. That copy omits the producers'
 positions, so the child applied resent events twice, in 3 of about 300 runs. A cutover now depends on the batches that the
 child acknowledged before it. Depending on the child's activation would be simpler, but then an instant between
@@ -62,15 +68,59 @@ sending is not archived, the cut goes back before both, and the resent event get
 | Each node computes the cut from the store | 14,000 requests/s on 60 nodes |
 | **A barrier: all partitions archive what they had committed at one instant** | Chosen. A real instant is a consistent cut, and a restore takes the latest. The price is that any unavailable partition holds these calls |
 
-Expiry waits for a barrier too. Otherwise one partition that lags would lose the others' points that it needs.
+The responder of the barrier keeps no state: it answers each round with its commit index and archived index. Answering only once
+the upload is done would save up to 0.2 s, but needs a queue per requester and partition, which grows during an outage.
+
+A cluster that was only cut off could go on sending archived calls beside its successor. So a node looks for a plan after the uploads and before it
+sends, and `restore` looks for uploads after it has written the plan. One of them sees the other.
+
+The barrier's promise ends where the restore is not at the latest cut: with a time, an earlier timeline, another archive (replication lags), or
+a cursor that has crossed a gap. The simulator found one more within its first 200 runs. A second restore, at the latest point of a timeline
+that was still suspended, reported that archived calls would resume, and correctly did not resume them. The summary now has that flag.
+
+## Restoring
+
+| question | choice | rejected |
+| --- | --- | --- |
+| How do nodes on many machines agree on the cut? | One plan in the store, named by the new timeline | Each computes it: a late upload changes the result |
+| How does Raft start? | Equal rows on all replicas, at a new index with the first term of a new recovery id | As trusted copies: needs every replica for the first election |
+| What does the new timeline refer to? | Nothing. It uploads its own checkpoints, and has no backup until then | A link to its parent: expiry and `--from` would have to follow chains |
+| A drill with production's `archive.uri` | `restore` watches for uploads. Idle partitions write every ten intervals, so it waits up to twelve | 30 s between those writes: the wait, and an idle partition's lost interval, were three times as long |
+| Where does the lost interval start? | At the time of a segment, taken from the majority's clocks under a lease, or at the first omitted entry | The last kept entry: hours too early on an idle partition |
+
+## Testing
+
+Of the simulator's first 200 runs, at least three had timers that never fired. That was no bug of the restore: with one replica down and another's
+clock fast, a delay counts from the fast clock, by design. The test application now sets due times.
 
 ## Outages
 
 Dropping the log and taking a snapshot later would keep the disks from filling. But deltas are undone backward, so
-a gap ends every journal that crosses it. Replicas keep the log instead, and a gap is reported where it still
+a gap ends every journal that crosses it. Replicas keep the log instead, and store the leader's progress so that a restart during an outage does not forget it. The quota adds 4 KiB per
+entry, because small entries would fill the heap with the log's index first. A gap is reported where it still
 arises: when a replica that was filled from a snapshot leads during an outage.
 
-## Journals
+## Cost
+
+The first version, at 150,000 events/s, in CPU µs per event:
+
+| commit | log upload | journal files and expiry | snapshots |
+| --- | --- | --- | --- |
+| `af8213d5` | 1.2 | 4.3 | 1.0 |
+| `eaf9caf1` | 1.3 | 0.1 | 0.3 |
+
+The first added 16%, against a goal of 10%. Journal files read the log back, divide it by key and compress it
+again, and double the stored bytes, at 254 per record each. So a key type now has them only if it has a journal retention. A snapshot
+now follows a log of four times its size, instead of two.
+
+The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.
+
+## Not built again
+
+All of this is from the first version. Segments already have the layout for ranged reads. Expiry must wait for a barrier too. Otherwise one partition
+that lags would lose the others' points that it needs.
+
+### Journals
 
 | option | verdict |
 | --- | --- |
@@ -86,31 +136,16 @@ layout, so both take two requests per record, of which skip pointers leave about
 Records that must outlive the log still need a copy, because keeping the log for years would keep erased keys and other key
 types too. That copy is now a segment without the other operations, so it has no format or reader of its own.
 
-## Timelines that nobody writes
+### Timelines that nobody writes
 
 Planning a restore before stopping the old cluster is natural, and so is a second attempt at another time. Both left a timeline
 that never expired. From the store alone, it looks like that of a running cluster with a long outage. Comparing its end with
 our clock would let a drill with a wrong clock, or a short retention, delete the production's backup. So it must also be unchanged
 in seven consecutive maintenances, and be older than its own cluster's retention.
 
-## Erasure
+### Erasure
 
 Rewriting log segments would break the counters and blocks that a key's operations feed. Encrypting per key needs
 a key store that is itself backed up. So logs and snapshots expire by age, a ledger makes a restore erase again, and
 only journal files, which can live for years, are rewritten. The ledger first held hashes, for good, and a restore
 would have hashed every key. It holds names instead, and expires with the log that has those names anyway.
-
-## Cost
-
-Performance has the runs. At 150,000 events/s, in CPU µs per event:
-
-| commit | log upload | journal files and expiry | snapshots |
-| --- | --- | --- | --- |
-| `af8213d5` | 1.2 | 4.3 | 1.0 |
-| `eaf9caf1` | 1.3 | 0.1 | 0.3 |
-
-The first added 16%, against a goal of 10%. Journal files read the log back, divide it by key and compress it
-again, and double the stored bytes, at 254 per record each. So a key type now has them only if it has a journal retention. A snapshot
-now follows a log of four times its size, instead of two.
-
-The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.
