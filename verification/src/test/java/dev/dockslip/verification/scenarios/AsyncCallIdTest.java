@@ -159,7 +159,7 @@ class AsyncCallIdTest extends RecoveryScenario {
     redriveDeadLetter();
 
     restoreNodes(copies, 1, 2, 3);
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
     redriveDeadLetter();
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
     assertThat(waitUntilPaused("key").error()).contains("precedes a recovery", "--force");
