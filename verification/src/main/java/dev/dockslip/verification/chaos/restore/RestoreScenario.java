@@ -263,7 +263,7 @@ public final class RestoreScenario {
     if (services.getTextAttemptCount() > attemptCountAtRestore) {
       violations.createReporter("CALLS_SUSPENDED").report("a text was sent before enable-calls");
     }
-    client.getAdmin().enableCalls().join();
+    client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls).join();
     Progress.awaitCompletion(
         () -> client.getAdmin().listOpenCalls(Duration.ZERO, Integer.MAX_VALUE).join().size(),
         () -> "every text is sent");
