@@ -4,6 +4,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -26,6 +27,7 @@ final class ClientConnections implements ConnectionListener {
   private final Application application;
   private final LocalPartitions partitions;
   private final ControlPlane controlPlane;
+  private final RecoveryCoordinator recovery;
   private final Previews previews;
   private final CallScheduler callScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
@@ -35,6 +37,7 @@ final class ClientConnections implements ConnectionListener {
       Application application,
       LocalPartitions partitions,
       ControlPlane controlPlane,
+      RecoveryCoordinator recovery,
       CallScheduler callScheduler,
       Previews previews) {
     this.callScheduler = callScheduler;
@@ -42,6 +45,7 @@ final class ClientConnections implements ConnectionListener {
     this.application = application;
     this.partitions = partitions;
     this.controlPlane = controlPlane;
+    this.recovery = recovery;
     this.previews = previews;
   }
 
@@ -84,6 +88,8 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);
+        case Request.Recover command -> recovery.handleRequest(command, caller::respond);
+        case Request.SkipArchiveCheck _ -> caller.respond(recovery.skipArchiveCheck());
         case Request.GetServices _ ->
             caller.respond(new Response.Services(callScheduler.sampleServices()));
         case Request.GetMetadata _ -> caller.respond(getMetadata());

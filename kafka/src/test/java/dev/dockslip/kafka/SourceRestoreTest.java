@@ -44,7 +44,7 @@ class SourceRestoreTest {
         otherKey = storePositionsOnOtherPartition(client);
       }
       restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
-      cluster.awaitReady(LocalCluster.START_TIMEOUT);
+      cluster.startAndRecover();
 
       try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
         sendPingsWithKey(otherKey, 2);
@@ -74,10 +74,19 @@ class SourceRestoreTest {
   @Test
   void startOffsetIsStoredApartFromResumePosition() throws Exception {
     startSource(fixture.client, "first").close();
-    long position = openProducer(fixture.client, "first", "0/start-offset").getHighestPosition();
-    assertThat(position).as("stored start offset").isPositive();
+    byte[] token = openProducer(fixture.client, "first", "0").findToken().orElseThrow();
 
-    openProducer(fixture.client, "test", "0/start-offset").advancePosition(position).join();
+    openProducer(fixture.client, "test", "0").advancePosition(0, token).join();
+    sendPings(fixture.broker, topic, 0, 1);
+
+    expectOneEvent(fixture.client);
+  }
+
+  @Test
+  void startOffsetOfFormat3IsKept() throws Exception {
+    openProducer(fixture.client, "test", "0/start-offset")
+        .advancePosition(OLD_RECORD_COUNT + 1)
+        .join();
     storeFingerprint(fixture.client);
     sendPings(fixture.broker, topic, 0, 1);
 
@@ -127,13 +136,6 @@ class SourceRestoreTest {
         Files.copy(path, node.getDataDirectory().resolve(originalDirectory.relativize(path)));
       }
     }
-    String configuration = node.getConfigurationFile().toString();
-    assertThat(
-            KafkaCommand.createCommandLine()
-                .execute("trust-data-directory", "--config", configuration))
-        .as("exit status")
-        .isZero();
-    node.start();
   }
 
   private void expectOneEvent(DockslipClient client) throws InterruptedException {

@@ -15,6 +15,7 @@ import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.replication.RecoveryIds;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -204,6 +205,7 @@ public final class ProducerTable implements InputOutcomes {
           context.partition(),
           batch.previousPosition() - producer.lastPosition,
           Outbox.getPartition(Long.parseLong(batch.producer())));
+      RecoveryLoss.addLostMessages(journal, batch.previousPosition() - producer.lastPosition);
       // Until the positions agree again, a restore finds no consistent cut.
       producer.lastPosition = batch.previousPosition();
     }

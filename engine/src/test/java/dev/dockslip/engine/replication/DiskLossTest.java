@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.storage.state.InMemoryStateStore;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -210,15 +211,14 @@ final class DiskLossTest extends ClusterScenario {
     startCluster(4, 1);
     commitCommand(1, 10);
     TestNode node = getNode(4);
-    List<Throwable> errors = new ArrayList<>();
-    node.fatalErrorHandler = errors::add;
+    nodes.subList(0, 3).forEach(TestNode::crash);
     node.host.offerPlacement(createPlacement(10, List.of(1, 2, 3, 4), 1));
 
     node.host.offerPlacement(createPlacement(11, List.of(1, 2, 3), 1));
     clock.runFor(100);
 
     assertThat(node.logStore.getLog(0).getLastIndex()).isPositive();
-    assertThat(errors).singleElement().asString().contains("partition 0", "data is unchanged");
+    assertThat(node.host.listWaitReasons().toString()).contains("partitions [0]: a copy is kept");
   }
 
   @Test
@@ -251,7 +251,7 @@ final class DiskLossTest extends ClusterScenario {
   }
 
   @Test
-  void copiedClusterWaitsUntilOperatorTrustsMajority() {
+  void copiedClusterWaitsUntilARecoveryNamesItsSource() {
     startCluster(3, 1);
     commitCommand(1, 10);
     for (TestNode node : nodes) {
@@ -262,13 +262,25 @@ final class DiskLossTest extends ClusterScenario {
     clock.runFor(5_000);
     assertThat(findLeader()).isEmpty();
 
-    for (TestNode node : nodes.subList(1, 3)) {
-      node.crash();
-      LogTrust.trustStore(node.logStore, node.id, placement, Instant.parse("2030-01-01T00:00:00Z"));
-      node.logStore.syncUpTo(node.logStore.getWrittenPosition());
-      node.logStore = node.logStore.reopen();
-      node.start();
-    }
+    ReplicationHost source = getNode(2).host;
+    RecoveryMessage.NodeState state = source.answerQuery(new RecoveryMessage.Query(0));
+    Map<Integer, Placement.Recovery> recoveries =
+        state.copies().stream()
+            .collect(
+                Collectors.toMap(
+                    RecoveryMessage.Copy::group,
+                    copy ->
+                        new Placement.Recovery(
+                            1,
+                            2,
+                            state.bootId(),
+                            copy.lastEntry().index(),
+                            copy.lastEntry().term())));
+    source.offerPlacement(
+        placement
+            .mapGroups(group -> group.withRecovery(recoveries.get(group.id())))
+            .withTimelineId(1L << Integer.SIZE)
+            .withVersion(2));
     awaitCommands(List.of(1));
   }
 

@@ -371,9 +371,41 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Lets a partition make calls again after a forced recovery. Answered by {@link Response.Done}.
+   * Answered by {@link Response.PartitionLoss}.
+   *
+   * @param recoveryIds those of senders' outboxes, since a restored placement lists no earlier ones
    */
-  record EnableCalls(int partition) implements ToPartition {}
+  record GetLoss(int partition, List<Integer> recoveryIds) implements ToPartition {}
+
+  /**
+   * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes
+   * calls again. Answered by {@link Response.Done}, or by {@code CONFLICT} after a later one.
+   */
+  record EnableCalls(int partition, int recoveryId) implements ToPartition {}
+
+  /**
+   * Polls all members and the archive, and plans the recovery of the groups that cannot elect a
+   * leader. Answered by {@link Response.RecoveryPlan}.
+   *
+   * @param lostNodeIds the members that need not respond
+   * @param sourceNodeId a node whose diverged copies replace the running history, or 0
+   * @param ignoresArchive whether to continue if the archive is newer or unreachable
+   * @param wallClockMillis the operator's clock
+   * @param planId applies the plan if it has this id. No plan has id 0
+   */
+  record Recover(
+      List<Integer> lostNodeIds,
+      int sourceNodeId,
+      boolean ignoresArchive,
+      long wallClockMillis,
+      long planId)
+      implements Request {}
+
+  /**
+   * Lets the node's replicas be elected although the archive cannot be read, until the node
+   * restarts. Answered by {@link Response.Done}.
+   */
+  record SkipArchiveCheck() implements Request {}
 
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}
@@ -382,9 +414,16 @@ public sealed interface Request extends Message {
    * Announces a consumer instance to the partition of the subscription's name, which forgets it
    * after {@code timeoutMillis}, or at once if that is 0. The list is held in memory, and only
    * guides how instances share partitions. Answered by {@link Response.Members}.
+   *
+   * @param heldPartitions those that the instance reads, is about to claim, or has not yet released
    */
   record JoinSubscription(
-      int partition, String output, String subscription, String member, long timeoutMillis)
+      int partition,
+      String output,
+      String subscription,
+      String member,
+      long timeoutMillis,
+      List<Integer> heldPartitions)
       implements ToSubscription {}
 
   /**

@@ -1,14 +1,11 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
-import dev.dockslip.engine.replication.ForcedRecovery;
-import dev.dockslip.protocol.Placement;
-import dev.dockslip.server.DockslipServer;
-import dev.dockslip.server.config.ServerConfiguration;
-import java.io.IOException;
+import dev.dockslip.client.LossReport;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,41 +14,62 @@ final class RecoveryCommands {
   private RecoveryCommands() {}
 
   @Command(
-      name = "force-recover",
+      name = "skip-archive-check",
       description = {
-        "Restart, from a stopped node's replicas, the partitions that have lost their majority for good. Run it on every surviving replica of them.",
-        "Events that only the lost nodes held are gone. The lost nodes must never start again with their old data.",
-        "The recovered partitions make no outside calls until 'enable-calls'."
+        "Let restarted nodes serve although the archive cannot be read. It applies to the running nodes, until they restart.",
+        "Use it only if no disk was restored or rolled back. It does not override an archive that was found to be newer."
       })
-  static final class ForceRecover extends NodeCommands.NodeCommand {
-    @Option(
-        names = "--lost-nodes",
-        required = true,
-        split = ",",
-        paramLabel = "NODE_ID",
-        description = "The nodes whose data is lost.")
-    Set<Integer> lostIds = new TreeSet<>();
-
+  static final class SkipArchiveCheck extends AdminCommand {
     @Override
-    void run(ServerConfiguration configuration) throws IOException {
-      ForcedRecovery.Result result = DockslipServer.forceRecover(configuration, lostIds);
+    void execute(DockslipClient client) {
+      Set<Integer> nodeIds = client.getClusterAdmin().skipArchiveCheck().join();
       output.printResult(
-          result,
-          List.of(
-              "Partitions that continue from their newest survivor: " + result.recoveredGroups(),
-              "Partition %d is the control group. Start the node, check the outside services, and then run 'dockslip enable-calls'."
-                  .formatted(Placement.CONTROL_GROUP_ID)));
+          Map.of("node_ids", nodeIds),
+          List.of("Nodes " + nodeIds + " no longer wait for an unreachable archive"));
     }
   }
 
   @Command(
       name = "enable-calls",
-      description =
-          "Let partitions make outside calls again after 'force-recover' or 'trust-data-directory'.")
+      description = {
+        "Print what 'recover' or 'restore' has lost. With --accept-loss, let the partitions make outside calls and send messages again.",
+        "A lost event may have made a call. If it is submitted again, it calls under a new id, which the service cannot deduplicate."
+      })
   static final class EnableCalls extends AdminCommand {
+    @Option(names = "--accept-loss", description = "Accept the printed loss.")
+    boolean acceptsLoss;
+
     @Override
     void execute(DockslipClient client) {
-      awaitCommand(client.getAdmin().enableCalls(), "Calls are enabled on every partition");
+      LossReport report = client.getAdmin().getLossReport().join();
+      List<String> lines = new ArrayList<>();
+      for (LossReport.PartitionLoss loss : report.partitions()) {
+        lines.add(
+            "Partition %d has lost what it did between %s and %s. Messages to it that are lost: %d. Messages from it that may be repeated: %d."
+                .formatted(
+                    loss.partition(),
+                    loss.lostAfter(),
+                    loss.recoveredAt(),
+                    loss.lostMessageCount(),
+                    loss.repeatableMessageCount()));
+      }
+      String error = null;
+      if (!report.unavailablePartitions().isEmpty()) {
+        error =
+            "partitions %s do not answer; their messages are not counted, and their calls are not enabled"
+                .formatted(report.unavailablePartitions());
+      }
+      if (report.partitions().isEmpty()) {
+        lines.add("No partition that answers has suspended calls.");
+      } else if (acceptsLoss) {
+        client.getAdmin().enableCalls(report).join();
+        lines.add("Calls are enabled on these partitions.");
+      } else {
+        error =
+            (error == null ? "" : error + "; ")
+                + "calls stay suspended. Compare the services' records of those intervals with the keys' state, and then add --accept-loss";
+      }
+      printOutcome(report, lines, error);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.mutation;
 
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -111,9 +112,29 @@ enum Mutation {
   OUTBOX_REUSED_AFTER_RECOVERY(
       Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
-  OLD_COPIES_OUTVOTE_NEWEST(
-      Rewrite.replaceResult("raft.NewestLogPoll.findBlockingVoters", "isFirstElection", 0),
+  OLDEST_COPY_IS_THE_SOURCE(
+      new Rewrite(
+          "engine.recovery.RecoveryPlanner.findNewestCopy",
+          "max",
+          (code, instruction) -> {
+            InvokeInstruction call = (InvokeInstruction) instruction;
+            code.invokeinterface(call.owner().asSymbol(), "min", call.typeSymbol());
+          }),
       "RecoveryCompletes"),
+  CUT_IGNORES_UNSENT_MESSAGES(
+      Rewrite.replaceResult(
+          "archive.restore.CutRules.findViolation", "lastSequence", Long.MAX_VALUE),
+      "ConsistentPrefix"),
+  CUT_IGNORES_LOST_MESSAGES(
+      Rewrite.replaceResult("archive.restore.CutRules.findViolation", "acknowledgedSequence", 0L),
+      "ConsistentPrefix"),
+  LOST_INTERVAL_IGNORES_CUT(
+      Rewrite.skip("archive.restore.StreamCursor.moveBack", "PUTFIELD completeTimeMillis"),
+      "LostIntervalIsComplete"),
+  BARRIER_IGNORES_UPLOADS(
+      Rewrite.replaceResult(
+          "engine.archive.ArchiveBarrier.handleProgress", "archivedIndex", Long.MAX_VALUE),
+      "OneIdPerHold"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
       "NoFatalError"),
