@@ -249,7 +249,7 @@ class TimerTest extends SimulatedScenario {
 
     followers.forEach(SimulatedNode::resume);
     waitUntil("a follower leads", () -> cluster.findLeader(0).isPresent());
-    runFor(Duration.ofMillis(2_000));
+    runFor(Duration.ofSeconds(2));
     restoreLinksAndAwait(outcome);
 
     assertEmits("silent", "fired");
