@@ -6,10 +6,6 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.spi.Violation;
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,32 +34,22 @@ public final class Quarantine {
   /** Lets the other callbacks that were stopped end, and their garbage be collected. */
   private static final long SUSPECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Journal journal;
   private final RunnableKeys runQueue;
   private final LeaderClock clock;
 
-  /** The rows of {@link Table#UNFINISHED_RUN_COUNT}. */
-  private final Map<KeyId, Integer> unfinishedRunCounts = new HashMap<>();
+  private final StoredCounts unfinishedRunCounts;
 
-  private final Map<KeyId, Integer> violationCounts = new HashMap<>();
+  /** Stored, because the collections that a violation causes can end the leader's term. */
+  private final StoredCounts violationCounts;
 
   public Quarantine(Journal journal, RunnableKeys runQueue, LeaderClock clock) {
     this.runQueue = runQueue;
     this.clock = clock;
-    this.journal = journal;
-    byte[] prefix = Table.UNFINISHED_RUN_COUNT.getPrefix();
-    journal.scan(
-        prefix,
-        prefix,
-        (key, value) -> {
-          KeyId keyId = KeyId.readFrom(Table.readFields(key));
-          int count = new ByteReader(value).readVarintAsInt();
-          unfinishedRunCounts.put(keyId, count);
-          if (count == MAX_LOST_RUN_COUNT - 1) {
-            runQueue.startBackoff(keyId, clock.getNanoTime() + LAST_RUN_DELAY_NANOS);
-          }
-          return true;
-        });
+    unfinishedRunCounts = new StoredCounts(journal, Table.UNFINISHED_RUN_COUNT);
+    violationCounts = new StoredCounts(journal, Table.VIOLATION_COUNT);
+    for (KeyId keyId : unfinishedRunCounts.listKeysWithCount(MAX_LOST_RUN_COUNT - 1)) {
+      runQueue.startBackoff(keyId, clock.getNanoTime() + LAST_RUN_DELAY_NANOS);
+    }
   }
 
   /** Applies what is known of an open invocation to its next {@code run}. */
@@ -71,8 +57,8 @@ public final class Quarantine {
     if (run.source != Execution.Source.OPEN_INVOCATION) {
       return;
     }
-    run.isSuspect = violationCounts.containsKey(run.keyId);
-    int count = unfinishedRunCounts.getOrDefault(run.keyId, 0);
+    run.isSuspect = violationCounts.getCount(run.keyId) > 0;
+    int count = unfinishedRunCounts.getCount(run.keyId);
     if (count >= MAX_LOST_RUN_COUNT) {
       String message =
           count == CONCLUSIVE_COUNT
@@ -86,7 +72,7 @@ public final class Quarantine {
   void countRunIfLong(Execution run, long durationNanos) {
     if (!run.isCounted && durationNanos >= MIN_COUNTED_RUN_NANOS) {
       run.isCounted = true;
-      addToCount(run.keyId, 1);
+      unfinishedRunCounts.addToCount(run.keyId, 1);
     }
   }
 
@@ -96,53 +82,33 @@ public final class Quarantine {
   public void discountRun(Execution run) {
     if (run.isCounted) {
       run.isCounted = false;
-      addToCount(run.keyId, -1);
+      unfinishedRunCounts.addToCount(run.keyId, -1);
     }
     if (run.hasConclusiveViolation()
-        && unfinishedRunCounts.getOrDefault(run.keyId, 0) < MAX_LOST_RUN_COUNT) {
-      setCount(run.keyId, CONCLUSIVE_COUNT);
+        && unfinishedRunCounts.getCount(run.keyId) < MAX_LOST_RUN_COUNT) {
+      unfinishedRunCounts.setCount(run.keyId, CONCLUSIVE_COUNT);
     }
   }
 
   /** Notes that {@code run} has ended. Returns whether its invocation is rerun. */
   boolean endRun(Execution run) {
     Violation violation = run.getViolation();
-    if (violation != null && violation.isContention()) {
-      discountRun(run);
-      runQueue.startBackoff(run.keyId, clock.getNanoTime() + SUSPECT_DELAY_NANOS);
-      return true;
+    if (violation != null && !violation.isContention()) {
+      violationCounts.addToCount(run.keyId, 1);
     }
-    int count = violation == null ? 0 : violationCounts.getOrDefault(run.keyId, 0) + 1;
-    clearEvidence(run.keyId);
-    if (violation == null || violation.isConclusive() || count == MAX_VIOLATION_COUNT) {
+    if (violation == null
+        || violation.isConclusive()
+        || violationCounts.getCount(run.keyId) >= MAX_VIOLATION_COUNT) {
+      clearEvidence(run.keyId);
       return false;
     }
-    violationCounts.put(run.keyId, count);
+    discountRun(run);
     runQueue.startBackoff(run.keyId, clock.getNanoTime() + SUSPECT_DELAY_NANOS);
     return true;
   }
 
   public void clearEvidence(KeyId keyId) {
-    if (!unfinishedRunCounts.isEmpty() && unfinishedRunCounts.containsKey(keyId)) {
-      setCount(keyId, 0);
-    }
-    if (!violationCounts.isEmpty()) {
-      violationCounts.remove(keyId);
-    }
-  }
-
-  private void addToCount(KeyId keyId, int difference) {
-    setCount(keyId, unfinishedRunCounts.getOrDefault(keyId, 0) + difference);
-  }
-
-  private void setCount(KeyId keyId, int count) {
-    byte[] rowKey = Table.UNFINISHED_RUN_COUNT.startKey(keyId).toByteArray();
-    if (count == 0) {
-      unfinishedRunCounts.remove(keyId);
-      journal.delete(rowKey);
-    } else {
-      unfinishedRunCounts.put(keyId, count);
-      journal.put(rowKey, new ByteWriter().writeVarint(count).toByteArray());
-    }
+    unfinishedRunCounts.setCount(keyId, 0);
+    violationCounts.setCount(keyId, 0);
   }
 }

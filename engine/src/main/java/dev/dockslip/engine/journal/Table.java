@@ -55,6 +55,8 @@ public enum Table {
   CALL_HANDOVER(19),
   /** Key: the long runs of its open invocation that have started and not ended. */
   UNFINISHED_RUN_COUNT(21),
+  /** Key: the runs of its open invocation that have ended with an inconclusive violation. */
+  VIOLATION_COUNT(35),
   /** The key of a backlog row, index: a key that owns part of that row. */
   BACKLOG_SAMPLE(24),
 

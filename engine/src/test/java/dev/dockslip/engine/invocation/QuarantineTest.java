@@ -117,6 +117,19 @@ class QuarantineTest {
     assertKeyIsPaused();
   }
 
+  /** The collections of a full heap can cause an election after every violation. */
+  @Test
+  void inconclusiveViolationsCountAcrossLeaders() {
+    for (int count = 0; count < 3; count++) {
+      Execution run = startRunAfter(Duration.ofMinutes(1));
+      run.reportViolation(new Violation(new OutOfMemoryError(), /* isConclusive= */ false));
+      completeRun(run);
+      replaceLeader();
+    }
+
+    assertKeyIsPaused();
+  }
+
   @Test
   void inconclusiveViolationPausesTheKeyOnlyAfterRerunsAsSuspect() {
     for (int count = 0; count < 3; count++) {
