@@ -39,7 +39,8 @@ class ScenarioTest {
   @TestFactory
   List<DynamicTest> keepsEveryPromiseInShortRuns() throws IOException {
     List<DynamicTest> tests = new ArrayList<>();
-    for (Scenario scenario : Scenario.values()) {
+    // The last scenarios take longest, so they start first.
+    for (Scenario scenario : List.of(Scenario.values()).reversed()) {
       Path directory = Files.createTempDirectory("dockslip-" + scenario + "-").toRealPath();
       var settings =
           new RunSettings(
