@@ -41,7 +41,8 @@ class QueriesTest {
             0,
             List.of(),
             List.of(),
-            ""));
+            "",
+            null));
 
     assertThat(read.nodeId()).isEqualTo(2);
     assertThat(cluster.getResult(value)).contains("loaded");
@@ -163,7 +164,7 @@ class QueriesTest {
         .takeRequest(Request.GetPartitionStatus.class)
         .respond(
             new Response.PartitionStatus(
-                0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
+                0, 0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
 
     assertThat(cluster.getResult(leaderId)).isEqualTo(3);
   }
@@ -176,7 +177,7 @@ class QueriesTest {
         .get(0)
         .respond(
             new Response.PartitionStatus(
-                0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
+                0, 0, 0, 0, 0, "", List.of(), Response.ArchiveStatus.DISABLED));
     cluster.advanceMillis(1100);
 
     assertThat(cluster.getFailure(serving))

@@ -7,6 +7,7 @@ import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.ServiceSample;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The state of every node and partition, including those that do not answer.
  *
  * @param underReplicatedPartitions can include {@link Placement#CONTROL_GROUP_ID}
+ * @param pausedKeyCount of the partitions that serve
  */
 public record ClusterReport(
     UUID clusterId,
@@ -33,6 +35,8 @@ public record ClusterReport(
     List<Integer> movingPartitions,
     List<Integer> partitionsWithCallsSuspended,
     List<Response.HotKey> hotKeys,
+    List<ServiceSample> services,
+    long pausedKeyCount,
     long oldestOverdueTimerMillis) {
   /** How long a report waits for a partition that had no leader when the nodes answered. */
   private static final int ELECTION_TIMEOUT_SECONDS = 5;
@@ -50,6 +54,7 @@ public record ClusterReport(
 
   /** Asks every node, and then every partition's leader. */
   public static CompletableFuture<ClusterReport> readReport(DockslipClient client) {
+    CompletableFuture<List<ServiceSample>> services = client.getClusterAdmin().listServices();
     return client
         .getClusterAdmin()
         .getStatus()
@@ -60,17 +65,22 @@ public record ClusterReport(
                       .map(group -> readPartition(client.getAdmin(), group))
                       .toList();
               return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                  .thenApply(
-                      _ ->
+                  .thenCombine(
+                      services,
+                      (_, samples) ->
                           createReport(
                               client.getPlacement().clusterId(),
                               cluster,
+                              samples,
                               reads.stream().map(CompletableFuture::resultNow).toList()));
             });
   }
 
   private static ClusterReport createReport(
-      UUID clusterId, ClusterStatus cluster, List<PartitionReport> partitions) {
+      UUID clusterId,
+      ClusterStatus cluster,
+      List<ServiceSample> services,
+      List<PartitionReport> partitions) {
     ClusterStatus.GroupState controlGroup = cluster.groups().getLast();
     return new ClusterReport(
         clusterId,
@@ -88,6 +98,11 @@ public record ClusterReport(
         listIds(cluster, group -> group.assignment().isMoving()),
         listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
         cluster.hotKeys(),
+        services,
+        partitions.stream()
+            .mapToLong(
+                partition -> partition.status() == null ? 0 : partition.status().pausedKeyCount())
+            .sum(),
         partitions.stream()
             .mapToLong(
                 partition -> partition.status() == null ? 0 : partition.status().timerLagMillis())
