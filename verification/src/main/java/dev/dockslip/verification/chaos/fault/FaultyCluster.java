@@ -5,7 +5,6 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
-import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.io.IOException;
 import java.net.URI;
@@ -13,9 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Three node processes that run {@link ChaosApplication}, and the means to break them. */
@@ -126,23 +122,6 @@ public final class FaultyCluster implements AutoCloseable {
   /** Returns the leader and term of each partition, as {@code node} sees them. */
   public List<Response.Leader> readLeaders(LocalNode node) {
     return LeaderProbe.readLeaders(node.getClientAddress());
-  }
-
-  /** Waits until {@code node} leads a partition, and returns all that it leads. */
-  public Set<Integer> awaitLeadership(LocalNode node) {
-    Set<Integer> partitions = new TreeSet<>();
-    BooleanSupplier isLeader =
-        () -> {
-          readLeaders(node).stream()
-              .filter(leader -> leader.leaderId() == node.getId())
-              .forEach(leader -> partitions.add(leader.partition()));
-          return !partitions.isEmpty();
-        };
-    if (!RunClock.waitUntil(isLeader, Workload.PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException(
-          "node " + node.getId() + " leads no partition after " + Workload.PROGRESS_TIMEOUT);
-    }
-    return partitions;
   }
 
   /** Returns the most memory that the current process of {@code node} has had resident. */

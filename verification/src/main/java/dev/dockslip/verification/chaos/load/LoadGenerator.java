@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +36,10 @@ public final class LoadGenerator {
   private final Load load;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
-  private final long maxPendingCount;
+  private final LongSupplier maxPendingCount;
 
   private final AtomicLong pendingCount = new AtomicLong();
+  private final AtomicLong delayCount = new AtomicLong();
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
   private final CompletableFuture<?> submission;
   private volatile boolean isStopped;
@@ -56,7 +58,7 @@ public final class LoadGenerator {
   public LoadGenerator(
       DockslipClient client,
       Load load,
-      long maxPendingCount,
+      LongSupplier maxPendingCount,
       HistoryRecorder recorder,
       RandomGenerator random) {
     this.maxPendingCount = maxPendingCount;
@@ -93,6 +95,15 @@ public final class LoadGenerator {
     return pendingCount.get() == 0;
   }
 
+  /** Returns how many events the limit on pending inputs has delayed. */
+  long getDelayCount() {
+    return delayCount.get();
+  }
+
+  long getPendingCount() {
+    return pendingCount.get();
+  }
+
   /** Returns the number of inputs without an outcome, including those that are still to come. */
   public long countRemainingInputs() {
     return pendingCount.get() + (isStopped ? 0 : load.eventCount() - eventCount.get());
@@ -113,8 +124,9 @@ public final class LoadGenerator {
       if (submitUs > RunClock.getTimeUs()) {
         RunClock.sleepUntil(submitUs + TICK_US);
       }
-      if (pendingCount.get() >= maxPendingCount) {
+      if (pendingCount.get() >= maxPendingCount.getAsLong()) {
         awaitPendingInputs();
+        delayCount.incrementAndGet();
         long delayUs = RunClock.getTimeUs() - submitUs;
         startUs += delayUs;
         submitUs += delayUs;
@@ -135,7 +147,7 @@ public final class LoadGenerator {
 
   private void awaitPendingInputs() {
     long deadlineUs = RunClock.computeDeadlineUs(PROBE_INTERVAL);
-    while (pendingCount.get() >= maxPendingCount && RunClock.getTimeUs() < deadlineUs) {
+    while (pendingCount.get() >= maxPendingCount.getAsLong() && RunClock.getTimeUs() < deadlineUs) {
       RunClock.sleepUntil(RunClock.getTimeUs() + TICK_US);
     }
   }

@@ -11,6 +11,7 @@ import dev.dockslip.verification.chaos.history.RunClock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** Reads keys at a fixed rate on its own thread. A read that fails promises nothing. */
 public final class ReadGenerator implements AutoCloseable {
@@ -22,7 +23,7 @@ public final class ReadGenerator implements AutoCloseable {
       DockslipClient client,
       IntSupplier keys,
       Duration interval,
-      long maxPendingCount,
+      LongSupplier maxPendingCount,
       HistoryRecorder recorder) {
     Thread.ofPlatform()
         .name("reader")
@@ -30,7 +31,7 @@ public final class ReadGenerator implements AutoCloseable {
         .start(
             () -> {
               while (!isClosed) {
-                if (pendingCount.get() < maxPendingCount) {
+                if (pendingCount.get() < maxPendingCount.getAsLong()) {
                   readKey(client.getStateReader(), keys.getAsInt(), recorder);
                 }
                 RunClock.sleepFor(interval);

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public final class Workload implements AutoCloseable {
   private static final int SECONDARY_LOAD_DIVISOR = 50;
   private static final int FINAL_READ_BATCH_SIZE = 2000;
 
+  /** Exceeds the time in which the live load catches up after a fault, unless it is too fast. */
+  private static final Duration SATURATION_TIME = Duration.ofSeconds(15);
+
   /** The live inputs that each partition must acknowledge in {@link #awaitAcknowledgements}. */
   private static final int MIN_ACKNOWLEDGED_COUNT = 10;
 
@@ -63,6 +67,7 @@ public final class Workload implements AutoCloseable {
   private final List<ReadGenerator> readers = new ArrayList<>();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int nextKey;
+  private volatile boolean isThrottled;
 
   /** The keys with a timer, an open invocation or a waiting input, at the last final read. */
   private int busyKeyCount;
@@ -164,8 +169,8 @@ public final class Workload implements AutoCloseable {
   }
 
   public LoadGenerator startLoad(DockslipClient loadClient, Load load) {
-    long maxPendingCount =
-        load.isEndless() ? computeMaxPendingCount(load.eventsPerSecond()) : Long.MAX_VALUE;
+    LongSupplier maxPendingCount =
+        load.isEndless() ? createPendingLimit(load.eventsPerSecond()) : () -> Long.MAX_VALUE;
     LoadGenerator generator =
         new LoadGenerator(loadClient, load, maxPendingCount, recorder, random.split());
     generators.add(generator);
@@ -178,7 +183,7 @@ public final class Workload implements AutoCloseable {
             readClient,
             keys,
             READ_INTERVAL,
-            computeMaxPendingCount(1e9 / READ_INTERVAL.toNanos()),
+            createPendingLimit(1e9 / READ_INTERVAL.toNanos()),
             recorder);
     readers.add(reader);
     return reader;
@@ -218,6 +223,34 @@ public final class Workload implements AutoCloseable {
         };
     if (!RunClock.waitUntil(isCaughtUp, PROGRESS_TIMEOUT)) {
       throw new IllegalStateException(liveLoad + " still has a backlog after " + PROGRESS_TIMEOUT);
+    }
+  }
+
+  /**
+   * Waits for a {@code condition} that needs a follower without lag, as a handover or a move does.
+   * If the live load saturates the machine, all endless loads are throttled until then.
+   *
+   * @throws IllegalStateException after {@link #PROGRESS_TIMEOUT}, unless a throttled backlog is
+   *     still draining
+   */
+  public void awaitClusterState(String description, BooleanSupplier condition) {
+    if (RunClock.waitUntil(condition, SATURATION_TIME)) {
+      return;
+    }
+    long delayCount = liveLoad.getDelayCount();
+    try {
+      Progress.awaitCompletion(
+          () -> {
+            isThrottled = liveLoad.getDelayCount() > delayCount;
+            return condition.getAsBoolean();
+          },
+          () ->
+              isThrottled
+                  ? generators.stream().mapToLong(LoadGenerator::getPendingCount).sum()
+                  : Integer.MAX_VALUE,
+          () -> "expected that " + description);
+    } finally {
+      isThrottled = false;
     }
   }
 
@@ -280,8 +313,9 @@ public final class Workload implements AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  private long computeMaxPendingCount(double requestsPerSecond) {
-    return (long) Math.ceil(requestsPerSecond * maxBacklogSeconds);
+  private LongSupplier createPendingLimit(double requestsPerSecond) {
+    long maxPendingCount = (long) Math.ceil(requestsPerSecond * maxBacklogSeconds);
+    return () -> isThrottled ? 0 : maxPendingCount;
   }
 
   private Map<Integer, Integer> countMissingAcknowledgements(int firstInputId) {

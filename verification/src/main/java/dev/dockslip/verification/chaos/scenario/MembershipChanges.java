@@ -6,7 +6,6 @@ import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.history.Interval;
-import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -77,7 +76,7 @@ final class MembershipChanges {
 
   void runRollingRestartScenario() {
     for (LocalNode node : cluster.getNodes()) {
-      cluster.awaitLeadership(node);
+      context.awaitLeadership(node);
       requireNoDisruption(
           context.injectFault(
               "node " + node.getId() + " restarts",
@@ -116,9 +115,6 @@ final class MembershipChanges {
           ClusterStatus status = admin.getStatus().join();
           return status.hasConverged() && condition.test(status);
         };
-    if (!RunClock.waitUntil(isConverged, Workload.PROGRESS_TIMEOUT)) {
-      throw new IllegalStateException(
-          "timeout after " + Workload.PROGRESS_TIMEOUT + " while waiting until " + description);
-    }
+    context.workload().awaitClusterState(description, isConverged);
   }
 }

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
  * violation.
  */
 final class PoisonClient {
+  /** Exceeds the messages of 2 KiB that fit into the backlog quota of a full run. */
+  private static final long MAX_INBOX_SIZE = 150_000;
+
   private final DockslipClient client;
   private final Admin admin;
   private final Producer producer;
@@ -118,7 +121,11 @@ final class PoisonClient {
   }
 
   void awaitPaused(String key, String expectedError) {
-    waitUntil("key " + key + " is paused", () -> readKey(key).paused());
+    // A message loop has to fill its inbox first.
+    Progress.awaitCompletion(
+        () -> readKey(key).paused(),
+        () -> MAX_INBOX_SIZE - Math.min(MAX_INBOX_SIZE, readKey(key).inboxSize()),
+        () -> "expected that key " + key + " is paused");
     String error = readKey(key).error();
     if (!error.contains(expectedError)) {
       throw new IllegalStateException(

@@ -33,7 +33,7 @@ final class ProcessFaults {
 
   void runZombieScenario() {
     LocalNode zombie = context.chooseNode();
-    Set<Integer> partitions = cluster.awaitLeadership(zombie);
+    Set<Integer> partitions = context.awaitLeadership(zombie);
     long keyCount =
         Arrays.stream(context.run().getRecorder().getKeys())
             .filter(key -> partitions.contains(context.workload().findPartition(key)))
@@ -61,7 +61,7 @@ final class ProcessFaults {
     return context.injectFault(
         "node " + node.getId() + " is killed",
         () -> {
-          cluster.awaitLeadership(node);
+          context.awaitLeadership(node);
           node.kill();
           context.holdFaultThroughFailover();
           context.recoverCluster();

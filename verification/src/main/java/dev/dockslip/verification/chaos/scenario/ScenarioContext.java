@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** What a scenario acts on, and the steps that all scenarios share. */
@@ -119,14 +121,28 @@ record ScenarioContext(
   /** Starts the nodes that are down, and waits until all have caught up and lead partitions. */
   void recoverCluster() {
     cluster.startNodes();
-    cluster.getNodes().forEach(cluster::awaitLeadership);
+    cluster.getNodes().forEach(this::awaitLeadership);
     sleepScaled(2);
+  }
+
+  /** Waits until {@code node} leads a partition, and returns all that it leads. */
+  Set<Integer> awaitLeadership(LocalNode node) {
+    Set<Integer> partitions = new TreeSet<>();
+    workload.awaitClusterState(
+        "node " + node.getId() + " leads a partition",
+        () -> {
+          cluster.readLeaders(node).stream()
+              .filter(leader -> leader.leaderId() == node.getId())
+              .forEach(leader -> partitions.add(leader.partition()));
+          return !partitions.isEmpty();
+        });
+    return partitions;
   }
 
   /** Runs {@code action} while a client sends requests for its keys to {@code node} alone. */
   void runWithPinnedClient(LocalNode node, Runnable action) {
     workload.runWithPinnedClient(
-        node.getClientAddress(), workload.findLiveKeys(cluster.awaitLeadership(node)), action);
+        node.getClientAddress(), workload.findLiveKeys(awaitLeadership(node)), action);
   }
 
   /** Requires that nothing submitted during {@code quorumLoss} is acknowledged before its end. */
