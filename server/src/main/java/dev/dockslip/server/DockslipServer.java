@@ -158,6 +158,8 @@ public final class DockslipServer implements AutoCloseable {
   static DockslipServer start(
       ServerConfiguration configuration, Application application, InstantSource wallClock)
       throws IOException {
+    new RestoreMarker(configuration.dataDirectory()).checkAbsent();
+    checkArchiveRequirement(configuration, application);
     DockslipServer server = new DockslipServer(configuration, wallClock);
     try {
       server.startNode(application);
@@ -184,6 +186,17 @@ public final class DockslipServer implements AutoCloseable {
         closeActions.pop().close();
       } catch (Exception exception) {
         LOGGER.warn("A step of the shutdown failed", exception);
+      }
+    }
+  }
+
+  private static void checkArchiveRequirement(
+      ServerConfiguration configuration, Application application) {
+    for (Application.ServiceBinding service : new ServiceBindings(application).listAll()) {
+      if (service.policy().requiresArchivedIntents() && configuration.archive() == null) {
+        throw new ConfigurationException(
+            "setting archive.uri is missing, and service '%s' requires archived intents"
+                .formatted(service.name()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
@@ -44,6 +45,7 @@ public final class DockslipCommand {
           TailCommand.class,
           KeyCommands.class,
           ReplayCommand.class,
+          CheckValuesCommand.class,
           DeadLetterCommands.class,
           SubscriptionCommands.class,
           OutputCommands.class,
@@ -54,6 +56,7 @@ public final class DockslipCommand {
           SetupCommands.RenewCertificates.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
+          RestoreCommand.class,
           NodeCommands.TrustDataDirectory.class,
           RecoveryCommands.ForceRecover.class,
           RecoveryCommands.EnableCalls.class);
@@ -161,6 +164,7 @@ public final class DockslipCommand {
               IllegalArgumentException _,
               IllegalStateException _,
               UncheckedIOException _,
+              ArchiveException _,
               StateStoreException _ ->
               String.valueOf(failure.getMessage());
           case IOException _ -> failure.toString();
