@@ -37,10 +37,9 @@ class SuspectRunTest {
     }
 
     /** Retains arrays until the JVM clears soft references, its last step before an error. */
-    private static void exhaustHeap() throws InterruptedException {
-      // Lets the guard's thread allocate the reserve.
-      Thread.sleep(500);
-      SoftReference<byte[]> probe = new SoftReference<>(new byte[1]);
+    private static void exhaustHeap() {
+      // The guard's thread may not have allocated its reserve yet, so this array prevents the error.
+      SoftReference<byte[]> probe = new SoftReference<>(new byte[8 << 20]);
       List<byte[]> arrays = new ArrayList<>();
       while (probe.get() != null) {
         arrays.add(new byte[64 << 10]);
