@@ -10,10 +10,13 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.EntryChanges;
+import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
+import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.engine.replication.HostListener;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
@@ -23,6 +26,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.storage.state.RowReader;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -50,6 +54,7 @@ public final class Node {
   private final NodeEnvironment environment;
   private final ReplicationHost replication;
   private final ControlPlane controlPlane;
+  private final RecoveryCoordinator recovery;
   private final CallScheduler callScheduler;
   private final ArchivedIntentGate archivedIntents;
   private final Previews previews;
@@ -124,16 +129,18 @@ public final class Node {
             settings.maxBufferBytes());
     archivedIntents = createArchivedIntentGate();
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
+    recovery = new RecoveryCoordinator(replication, environment);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients =
         new ClientConnections(
-            nodeId, application, partitions, controlPlane, callScheduler, previews);
+            nodeId, application, partitions, controlPlane, recovery, callScheduler, previews);
     peers =
         new PeerMessages(
             replication,
             partitions,
             controlPlane,
+            recovery,
             callScheduler,
             archivedIntents,
             environment.eventLoop(),
@@ -263,10 +270,25 @@ public final class Node {
     }
 
     @Override
+    public void onReplicaClosed(int group) {
+      partitions.removePartition(group);
+    }
+
+    @Override
     public void onPlacementChanged(Placement newPlacement) {
       controlPlane.onPlacementChanged(newPlacement);
       partitions.setPlacement(newPlacement.withAddressesOf(configuredPlacement));
       clients.notifyClients(new Response.PlacementChanged(newPlacement.version()));
+    }
+
+    @Override
+    public long findChangeTime(byte[] command) {
+      return EntryChanges.findChangeTime(command);
+    }
+
+    @Override
+    public long readTime(RowReader rows) {
+      return PartitionHeader.load(rows).time;
     }
 
     @Override

@@ -45,7 +45,8 @@ class RestoredBackupTest {
           assertThat(awaitResult(ClusterReport.readReport(client)).partitionsWithCallsSuspended())
               .containsExactly(0, 1, 2);
           assertThat(isRequested(cluster, request)).isFalse();
-          awaitResult(client.getAdmin().enableCalls());
+          awaitResult(
+              client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
           waitUntilRequested(cluster, request);
         }
       }
@@ -66,7 +67,7 @@ class RestoredBackupTest {
       restoreBackup(cluster);
       try (DockslipClient client = DockslipClient.connect(cluster.nodes.getClientAddresses());
           Producer producer = client.openProducer(ProducerSettings.anonymous())) {
-        awaitResult(client.getAdmin().enableCalls());
+        awaitResult(client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
         awaitResult(
             producer.submit(SCRIPTS, "sender", new Step[] {Action.SEND.with("receiver", "x")}));
         Supplier<Response.JournalPage> readJournal =
@@ -95,10 +96,10 @@ class RestoredBackupTest {
       runShell(
           "for node in node-?; do echo checksum > $node/state/CORRUPT; done; cp -a backup/. .");
       for (LocalNode node : cluster.nodes.getNodes()) {
-        DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
+        DockslipServer.markRestored(ServerConfiguration.load(node.getConfigurationFile()));
       }
 
-      cluster.nodes.start();
+      cluster.nodes.startAndRecover();
 
       runShell("! ls -d node-?/state.corrupt-*");
       assertThat(cluster.readHistory("key")).containsExactly("kept");
@@ -108,10 +109,7 @@ class RestoredBackupTest {
   private void restoreBackup(ScriptedCluster cluster) throws IOException, InterruptedException {
     cluster.nodes.getNodes().forEach(LocalNode::kill);
     runShell("rm -r node-?; cp -a backup/node-? .");
-    for (LocalNode node : cluster.nodes.getNodes()) {
-      DockslipServer.trustDataDirectory(ServerConfiguration.load(node.getConfigurationFile()));
-    }
-    cluster.nodes.start();
+    cluster.nodes.startAndRecover();
   }
 
   private static void waitUntilRequested(ScriptedCluster cluster, String request) {

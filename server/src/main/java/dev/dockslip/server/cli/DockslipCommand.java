@@ -56,9 +56,10 @@ public final class DockslipCommand {
           SetupCommands.RenewCertificates.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
+          NodeCommands.MarkRestored.class,
+          RecoverCommand.class,
+          RecoveryCommands.SkipArchiveCheck.class,
           RestoreCommand.class,
-          NodeCommands.TrustDataDirectory.class,
-          RecoveryCommands.ForceRecover.class,
           RecoveryCommands.EnableCalls.class);
 
   @Option(
