@@ -5,6 +5,7 @@ import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Report;
 import dev.dockslip.verification.chaos.run.RunSettings;
@@ -34,6 +35,7 @@ public enum Scenario {
   INTERFACES,
   OPERATOR,
   POISON,
+  RESTORE,
   RANDOM;
 
   /** The ports of the cluster, and two for the mock services. */
@@ -48,6 +50,9 @@ public enum Scenario {
   /** Runs this scenario on a new cluster that uses {@link #PORT_COUNT} ports. */
   public Report runScenario(RunSettings settings, int basePort)
       throws IOException, InterruptedException {
+    if (this == RESTORE) {
+      return RestoreScenario.runScenario(settings, basePort, basePort + FaultyCluster.PORT_COUNT);
+    }
     var servicesAddress =
         new InetSocketAddress(
             InetAddress.getLoopbackAddress(), basePort + FaultyCluster.PORT_COUNT);
@@ -91,6 +96,7 @@ public enum Scenario {
       case INTERFACES -> new InterfaceFaults(context).runScenario();
       case OPERATOR -> new OperatorFaults(context).runScenario();
       case POISON -> new PoisonInputs(context).runScenario();
+      case RESTORE -> throw new IllegalStateException("the restore scenario has its own clusters");
       case RANDOM -> new RandomFaults(context).runScenario();
     }
   }
