@@ -38,7 +38,8 @@ class SuspectRunTest {
 
     /** Retains arrays until the JVM clears soft references, its last step before an error. */
     private static void exhaustHeap() {
-      // The guard's thread may not have allocated its reserve yet, so this array prevents the error.
+      // The guard's thread may not have allocated its reserve yet, so this array prevents the
+      // error.
       SoftReference<byte[]> probe = new SoftReference<>(new byte[8 << 20]);
       List<byte[]> arrays = new ArrayList<>();
       while (probe.get() != null) {
