@@ -9,6 +9,12 @@ public final class ClientClock {
   /** The bounds widen by one part in this many of their age, because clocks drift. */
   private static final long DRIFT_DIVISOR = 1_000;
 
+  /**
+   * The error that a watermark may have. Without any, an input just after a due time could always
+   * be from just before it, and no firing of a busy key would have complete inputs.
+   */
+  private static final long TOLERANCE_NANOS = 50_000_000;
+
   /** The width of an interval that has no lower bound. */
   private static final long UNBOUNDED_NANOS = Long.MAX_VALUE / 4;
 
@@ -40,9 +46,15 @@ public final class ClientClock {
     hasSample = true;
   }
 
-  /** Returns a lower bound on the node's time at {@code clientNanos}. It requires a sample. */
-  public long getEarliestNanos(long clientNanos) {
-    return clientNanos + minOffset;
+  /**
+   * Returns {@link #getLatestNanos} if the samples are precise, and otherwise a time that is at
+   * most {@link #TOLERANCE_NANOS} too late.
+   */
+  public long getEarliestNanos(long clientNanos, long arrivalNanos) {
+    long latestNanos = getLatestNanos(clientNanos, arrivalNanos);
+    return hasSample
+        ? Math.min(latestNanos, clientNanos + minOffset + TOLERANCE_NANOS)
+        : latestNanos;
   }
 
   /** Returns an upper bound on the node's time at {@code clientNanos}, up to the arrival. */

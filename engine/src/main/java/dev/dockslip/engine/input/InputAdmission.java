@@ -141,7 +141,7 @@ public final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = starter.startEvent(row, event, getSubmitTime(head, input.submitNanos()));
+    Execution run = startEvent(row, event, head, input.submitNanos());
     if (run != null && decodedEvents != null) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
@@ -203,17 +203,13 @@ public final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
-    return event == null
-        ? null
-        : starter.startEvent(row, event, getSubmitTime(request, submission.submitNanos()));
+    return event == null ? null : startEvent(row, event, request, submission.submitNanos());
   }
 
-  /** Returns an upper bound, so that no input overtakes a timer that was due before it. */
-  private long getSubmitTime(QueuedRequest request, long clientNanos) {
+  private @Nullable Execution startEvent(
+      KeyRow row, Trigger.Event event, QueuedRequest request, long clientNanos) {
     ClientClock clientClock = request.caller().session().getClientClock();
-    return context
-        .clock()
-        .getTimeAt(clientClock.getLatestNanos(clientNanos, request.arrivalNanos()));
+    return starter.startEvent(row, event, clientClock, clientNanos, request.arrivalNanos());
   }
 
   private void beginRequest(QueuedRequest head) {

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.input.ClientClock;
 import dev.dockslip.engine.input.InputOutcomes;
 import dev.dockslip.engine.input.QueuedArrivals;
 import dev.dockslip.engine.journal.KeyId;
@@ -10,6 +11,7 @@ import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.timer.KeyLookup;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
 import java.util.function.Function;
@@ -20,7 +22,15 @@ public final class InvocationStarter {
   /** When a timer behind an input is checked again, in case that input is refused or lost. */
   private static final long DEFERRED_HINT_DELAY_MILLIS = 1000;
 
+  /**
+   * How long after its due time a timer that a later input fires waits for the clients' reports,
+   * without which its inputs would never count as complete.
+   */
+  private static final long MAX_REPORT_WAIT_MILLIS = 1000;
+
   private final LeaderContext context;
+  private final RunnableKeys runQueue;
+  private final KnownClients clients;
   private final KeyStore keys;
   private final RunBackoffs backoffs;
   private final TimerIndex timers;
@@ -34,12 +44,15 @@ public final class InvocationStarter {
       RunnableKeys runQueue,
       TimerIndex timers,
       QueuedArrivals arrivals,
+      KnownClients clients,
       Function<Trigger.Event, InputOutcomes> outcomes) {
     this.context = context;
     this.keys = keys;
     backoffs = new RunBackoffs(context, runQueue);
     this.timers = timers;
     this.arrivals = arrivals;
+    this.clients = clients;
+    this.runQueue = runQueue;
     this.outcomes = outcomes;
     environment =
         context
@@ -47,12 +60,24 @@ public final class InvocationStarter {
             .withFirstInvocationTime(context.journal().getHeader().firstInvocationTime);
   }
 
-  /** Starts a new event, or puts it into the inbox if anything has to run before it. */
-  public @Nullable Execution startEvent(KeyRow row, Trigger.Event event, long submitTime) {
+  /**
+   * Starts a new event, or puts it into the inbox if anything has to run before it. It was
+   * submitted when {@code clientClock} showed {@code clientNanos}.
+   */
+  public @Nullable Execution startEvent(
+      KeyRow row,
+      Trigger.Event event,
+      ClientClock clientClock,
+      long clientNanos,
+      long arrivalNanos) {
+    long submitTime =
+        context.clock().getTimeAt(clientClock.getLatestNanos(clientNanos, arrivalNanos));
     if (!keys.mustWait(row) && submitTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
-    keys.appendToInbox(row, submitTime, Invocation.createUnstarted(event));
+    long earliestTime =
+        context.clock().getTimeAt(clientClock.getEarliestNanos(clientNanos, arrivalNanos));
+    keys.appendToInbox(row, submitTime, earliestTime, Invocation.createUnstarted(event));
     keys.save(row);
     outcomes.apply(event).reportAccepted(row.id, event);
     return null;
@@ -71,8 +96,14 @@ public final class InvocationStarter {
           : new Execution(environment, row, invocation, Execution.Source.OPEN_INVOCATION);
     }
     KeyStore.InboxItem item = keys.getInboxHead(row);
-    if (row.data.getFirstDueTime() <= item.submitTime()) {
-      return startFirstTimer(row, item.watermark());
+    long dueTime = row.data.getFirstDueTime();
+    if (dueTime <= item.submitTime()) {
+      LeaderClock clock = context.clock();
+      if (clock.getTime() - dueTime < MAX_REPORT_WAIT_MILLIS && !clients.pollReleaseTime(dueTime)) {
+        runQueue.startBackoff(keyId, clock.getNanoTime());
+        return null;
+      }
+      return startFirstTimer(row, keys.findWatermark(row, dueTime));
     }
     return item.invocation().redriven()
         ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)

@@ -23,13 +23,19 @@ public final class KeyStore {
   /** Starts an inbox row. Up to format 3, a row starts with its submit time instead. */
   private static final int INBOX_ROW_VERSION = 2;
 
+  /** Bounds the work of one firing ahead of a long inbox. */
+  private static final int MAX_WATERMARK_SCAN_COUNT = 1024;
+
   /**
    * An input that waits for its key.
    *
+   * @param submitTime an upper bound, which decides the order with timers
+   * @param earliestTime a lower bound, which limits the watermark of the firings ahead of it
    * @param watermark the partition's when the item was added, and so a lower bound on the submit
    *     times of the items behind it
    */
-  public record InboxItem(long submitTime, long watermark, Invocation invocation) {}
+  public record InboxItem(
+      long submitTime, long earliestTime, long watermark, Invocation invocation) {}
 
   private final Journal journal;
   private final RowReader synchronizedRows;
@@ -128,11 +134,14 @@ public final class KeyStore {
     appendToInbox(
         row,
         mayFollowTimer ? Math.min(time, arrivals.findNextQueuedTime(row.id)) : time,
+        journal.getHeader().time,
         invocation);
   }
 
-  public void appendToInbox(KeyRow row, long submitTime, Invocation invocation) {
-    appendToInbox(row, new InboxItem(submitTime, clients.getWatermark(), invocation));
+  public void appendToInbox(KeyRow row, long submitTime, long earliestTime, Invocation invocation) {
+    long watermark = clients.getWatermark();
+    appendToInbox(
+        row, new InboxItem(submitTime, Math.max(earliestTime, watermark), watermark, invocation));
   }
 
   public void appendToInbox(KeyRow row, InboxItem item) {
@@ -142,6 +151,7 @@ public final class KeyStore {
             .clear()
             .writeVarint(INBOX_ROW_VERSION)
             .writeVarint(item.submitTime())
+            .writeVarint(item.submitTime() - item.earliestTime())
             .writeVarint(Math.max(0, item.submitTime() - item.watermark()));
     item.invocation().writeRowTo(value);
     journal.insert(key, value.toByteArray());
@@ -152,14 +162,35 @@ public final class KeyStore {
   }
 
   public InboxItem getInboxHead(KeyRow row) {
-    ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, row.inboxHead)));
+    return getInboxItem(row, row.inboxHead);
+  }
+
+  /** Returns a time, up to {@code maxTime}, before which all of the key's inputs have run. */
+  public long findWatermark(KeyRow row, long maxTime) {
+    long watermark = maxTime;
+    for (long sequence = row.inboxHead; sequence < row.inboxTail; sequence++) {
+      InboxItem item = getInboxItem(row, sequence);
+      if (item.watermark() >= watermark || sequence - row.inboxHead == MAX_WATERMARK_SCAN_COUNT) {
+        return Math.min(watermark, item.watermark());
+      }
+      watermark = Math.min(watermark, item.earliestTime());
+    }
+    return Math.min(watermark, clients.getWatermark());
+  }
+
+  private InboxItem getInboxItem(KeyRow row, long sequence) {
+    ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, sequence)));
     long versionOrTime = reader.readVarint();
     if (versionOrTime != INBOX_ROW_VERSION) {
-      return new InboxItem(versionOrTime, versionOrTime, Invocation.readRowFrom(reader));
+      return new InboxItem(
+          versionOrTime, versionOrTime, versionOrTime, Invocation.readRowFrom(reader));
     }
     long submitTime = reader.readVarint();
     return new InboxItem(
-        submitTime, submitTime - reader.readVarint(), Invocation.readRowFrom(reader));
+        submitTime,
+        submitTime - reader.readVarint(),
+        submitTime - reader.readVarint(),
+        Invocation.readRowFrom(reader));
   }
 
   public void removeInboxHead(KeyRow row) {

@@ -146,7 +146,9 @@ public final class PartitionProcessor {
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
-    starter = new InvocationStarter(context, keys, runQueue, timers, arrivals, this::getOutcomes);
+    starter =
+        new InvocationStarter(
+            context, keys, runQueue, timers, arrivals, clients, this::getOutcomes);
     RecentRecordIndex recentRecords =
         new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
     recorder =

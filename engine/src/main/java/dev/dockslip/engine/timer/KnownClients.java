@@ -89,6 +89,8 @@ public final class KnownClients {
   private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
   private long handledTime;
   private long releaseTime;
+  private long requestedTime;
+  private boolean isAnyClientLagging;
 
   /** The watermark until {@link PartitionHeader#watermarkHoldEndTime}. */
   private long heldWatermark;
@@ -125,6 +127,15 @@ public final class KnownClients {
   /** Returns the time before which no input is still to be admitted, as of this round. */
   public long getWatermark() {
     return header.inputWatermark;
+  }
+
+  /**
+   * Has the clients that are behind {@code time} asked again, and returns whether waiting for them
+   * is over or useless.
+   */
+  public boolean pollReleaseTime(long time) {
+    requestedTime = Math.max(requestedTime, time);
+    return releaseTime >= time || isAnyClientLagging;
   }
 
   public void registerClient(Caller caller, Request.RegisterClient request) {
@@ -179,6 +190,7 @@ public final class KnownClients {
   public void update(long handledNanos, long newHandledTime, long queuedTime) {
     handledTime = newHandledTime;
     releaseTime = handledTime;
+    isAnyClientLagging = false;
     long watermark = Math.min(Math.min(handledTime, queuedTime), getHeldWatermark());
     for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
       Client client = clients.next();
@@ -193,6 +205,7 @@ public final class KnownClients {
         clients.remove();
         context.journal().delete(createRowKey(client.id));
       }
+      isAnyClientLagging |= client.isLagging && !client.isSilent;
       releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
       watermark = Math.min(watermark, Math.min(client.acceptedTime, client.delayedTime));
     }
@@ -210,7 +223,8 @@ public final class KnownClients {
             openLookups.stream()
                 .filter(lookup -> getCoveredTime(client, lookup) < lookup.time)
                 .toList();
-        if (!lookups.isEmpty() || idleNanos >= HEARTBEAT_NANOS) {
+        boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
+        if (!lookups.isEmpty() || isBehind || idleNanos >= HEARTBEAT_NANOS) {
           sendQuery(client, session, client.isLagging ? lookups : List.of());
         }
       }
@@ -297,10 +311,11 @@ public final class KnownClients {
     return client;
   }
 
-  /** Returns a lower bound on a time of a client, so that no watermark is too high. */
   private long convertTime(ClientClock clientClock, long clientNanos, Query query) {
-    long ageNanos = Math.max(0, query.sendNanos() - clientClock.getEarliestNanos(clientNanos));
-    return Math.max(0, query.time() - Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1)));
+    long nanos = clientClock.getEarliestNanos(clientNanos, query.sendNanos());
+    return nanos == query.sendNanos()
+        ? query.time()
+        : Math.min(query.time(), clock.getTimeAt(nanos));
   }
 
   private static long getCoveredTime(Client client, KeyLookup lookup) {

@@ -46,7 +46,7 @@ class TimerOrderTest {
   void queuedInputOfAnotherKeyDoesNotLetARedriveOvertakeATimer() {
     redriveAfterDueTime("other");
 
-    assertThat(triggers).containsExactly("fail", "arm", "incomplete timer", "fail");
+    assertThat(triggers).containsExactly("fail", "arm", "timer", "fail");
   }
 
   @Test

@@ -31,6 +31,9 @@ class BufferedInputTest extends SimulatedScenario {
   /** Without a producer to wait for. The simulated worker delays a run by up to 200 ms. */
   private static final Duration MAX_IDLE_LATENESS = Duration.ofMillis(300);
 
+  /** A submit time may be too late by the delay from the client to the leader. */
+  private static final Duration NETWORK_DELAY = Duration.ofMillis(5);
+
   private static final int EMIT_BYTES = 256 << 10;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
@@ -147,7 +150,8 @@ class BufferedInputTest extends SimulatedScenario {
     awaitResult(client.getAdmin().retryKey("item", "timely"));
     awaitProcessed(List.of(outcome));
 
-    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
+    assertThat(firingsByKey.get("timely").inputWatermark())
+        .isBefore(submitTime.plus(NETWORK_DELAY));
   }
 
   @Test
@@ -284,7 +288,8 @@ class BufferedInputTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(latenessByKey.get("timely")).isBetween(Duration.ofSeconds(2), Duration.ofSeconds(3));
-    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
+    assertThat(firingsByKey.get("timely").inputWatermark())
+        .isBefore(submitTime.plus(NETWORK_DELAY));
   }
 
   @Test
@@ -298,7 +303,7 @@ class BufferedInputTest extends SimulatedScenario {
     waitUntil("the timer fires", () -> !latenessByKey.isEmpty());
 
     assertTimelyFirings("busy");
-    assertThat(firingsByKey.get("busy").inputWatermark()).isBeforeOrEqualTo(submitTime);
+    assertThat(firingsByKey.get("busy").inputWatermark()).isBefore(submitTime.plus(NETWORK_DELAY));
   }
 
   @Test
@@ -359,7 +364,8 @@ class BufferedInputTest extends SimulatedScenario {
         runFor(Duration.ofMillis(100));
       }
     }
-    assertThat(firingsByKey.remove("first").inputWatermark()).isBeforeOrEqualTo(blockTime);
+    assertThat(firingsByKey.remove("first").inputWatermark())
+        .isBefore(blockTime.plus(NETWORK_DELAY));
 
     awaitResult(small.flushAsync());
     runFor(MAX_LATENESS);
@@ -385,7 +391,8 @@ class BufferedInputTest extends SimulatedScenario {
     runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertThat(outcome).isCompletedExceptionally();
-    assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
+    assertThat(firingsByKey.get("timely").inputWatermark())
+        .isBefore(submitTime.plus(NETWORK_DELAY));
   }
 
   @Test

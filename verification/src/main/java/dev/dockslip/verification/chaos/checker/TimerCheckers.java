@@ -27,6 +27,9 @@ final class TimerCheckers {
    */
   private static final long FAULT_CLOCK_UNCERTAINTY_US = 1_000_000;
 
+  /** The documented error of a watermark. */
+  private static final long WATERMARK_TOLERANCE_US = 50_000;
+
   /** The timers of one key, as the invocations that set them. */
   private static final class ArmedTimers {
     final Map<Integer, Invocation> byName = new HashMap<>();
@@ -186,7 +189,8 @@ final class TimerCheckers {
                 "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
                 delivery,
                 acknowledgement);
-          } else if (bufferedUs < watermarkUs - history.clockToleranceUs()) {
+          } else if (bufferedUs
+              < watermarkUs - WATERMARK_TOLERANCE_US - history.clockToleranceUs()) {
             reporter.report(
                 "an input ran after a firing with the watermark " + watermarkUs,
                 delivery,

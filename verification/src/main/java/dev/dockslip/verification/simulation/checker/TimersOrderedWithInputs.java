@@ -27,6 +27,9 @@ final class TimersOrderedWithInputs implements Checker {
   /** Covers the uncertainty between the replicas' clocks, which grows with network latency. */
   private static final long CLOCK_TOLERANCE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** The documented error of a watermark. */
+  private static final long WATERMARK_TOLERANCE_NANOS = Duration.ofMillis(50).toNanos();
+
   /** The shortest {@code timerGracePeriod} of a run. */
   private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -109,7 +112,7 @@ final class TimersOrderedWithInputs implements Checker {
     long submitNanos = event.getSubmitNanos();
     long dueNanos = firing.timer().getDueNanos();
     return event.getAcceptedNanos() < dueNanos
-        || (isKnown && submitNanos < firing.watermarkNanos())
+        || (isKnown && submitNanos + WATERMARK_TOLERANCE_NANOS < firing.watermarkNanos())
         || (isKnown
             && !followsOtherInput
             && submitNanos > run.getHealthySinceNanos()
