@@ -192,14 +192,19 @@ public final class InputAdmission {
         Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
-        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
+        new Trigger.Event(
+            producer.id,
+            input.position(),
+            input.payload(),
+            input.traceContext(),
+            input.position() <= ((Request.Produce) head.request()).lastLegacyPosition());
     if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
         && batch.allowsRefusedInputs()) {
       producers.reportRefused(keyId, event);
       return null;
     }
     Execution run = startEvent(row, event, head, arrivalTime, isSpilling);
-    if (run != null && decodedEvents != null) {
+    if (run != null && decodedEvents != null && !event.isLegacy()) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
     return run;

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -161,8 +162,12 @@ public final class Outbox {
     List<Input> inputs = new ArrayList<>();
     ByteReader reader =
         new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
+    long lastLegacyPosition = 0;
     while (reader.hasRemaining()) {
       Emit message = Emit.readFrom(reader);
+      if (message.isLegacy()) {
+        lastLegacyPosition = acknowledgedSequence + inputs.size() + 1;
+      }
       inputs.add(
           new Input(
               acknowledgedSequence + inputs.size() + 1,
@@ -175,10 +180,15 @@ public final class Outbox {
         new Request.Produce(
             targetPartition,
             Long.toString(createId(context.partition(), id >>> PARTITION_BITS)),
-            0,
+            /* epoch= */ 0,
             acknowledgedSequence,
-            0,
-            inputs);
+            /* settledPosition= */ 0,
+            /* answeredPosition= */ 0,
+            /* allowsRefusedInputs= */ false,
+            inputs,
+            /* instanceId= */ 0,
+            PositionToken.NONE,
+            lastLegacyPosition);
     context
         .host()
         .sendToNode(

@@ -11,6 +11,13 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.Frame;
+import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.PositionToken;
+import dev.dockslip.protocol.message.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,6 +117,56 @@ class Format1PayloadTest {
     processEvent(context -> context.timers().set("note", TIMER_DELAY, Codec.utf8(), "[urgent]"));
 
     assertStoredWeight(LOAD, 5000);
+  }
+
+  @Test
+  void onlyTheLegacyMessagesOfABatchPauseTheirKeys() {
+    List<String> keys = new ArrayList<>();
+    leader =
+        fixture.createSuccessor(
+            (context, event) ->
+                keys.add(context.key() + Codec.json(Load.class).decode(event).weight));
+    byte[] json = PLAIN_CODEC.encode(new PlainLoad(5));
+    Request batch =
+        new Request.Produce(
+            0,
+            "outbox",
+            1,
+            0,
+            0,
+            0,
+            false,
+            List.of(new Input(1, "item", "old", json), new Input(2, "item", "new", json)),
+            0,
+            PositionToken.NONE,
+            /* lastLegacyPosition= */ 1);
+
+    fixture.handleRequest(leader, new Request.OpenProducer(0, "outbox", 1, 1, false));
+    fixture.handleRequest(
+        leader,
+        (Request.Produce) FrameCodec.decode(FrameCodec.encode(new Frame(1, batch))).message());
+    fixture.runUntilIdle(leader);
+
+    KeyId oldKey = new KeyId("item", "old");
+    assertThat(new KeyRow(oldKey, fixture.journal.get(oldKey.getRowKey()), fixture.journal).error)
+        .contains("@LegacyJson");
+    assertThat(keys).containsExactly("new5");
+  }
+
+  @Test
+  void emitWithoutTheMarkIsLegacy() {
+    ByteWriter block =
+        new ByteWriter()
+            .writeString("item")
+            .writeString("key")
+            .writeVarint(1)
+            .writeBytes(new byte[1])
+            .writeBoolean(false);
+    new Emit("item", "key", 2, new byte[1]).writeTo(block);
+
+    assertThat(Emit.readBlock(block.toByteArray()))
+        .map(Emit::isLegacy)
+        .containsExactly(true, false);
   }
 
   private void assertStoredWeight(ValueState<Load> state, long expectedGrams) {

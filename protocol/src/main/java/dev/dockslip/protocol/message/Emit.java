@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.TraceContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,11 @@ public record Emit(
     byte[] payload,
     @Nullable TraceContext traceContext,
     boolean isLegacy) {
+  /** The flags that follow the payload. Before data format 4, there was only this one. */
+  private static final int HAS_TRACE = 1;
+
+  private static final int IS_MARKED = 2;
+
   /** Creates an emit of this release. */
   public Emit(
       String keyType,
@@ -36,7 +42,10 @@ public record Emit(
 
   public void writeTo(ByteWriter writer) {
     writer.writeString(keyType).writeString(key).writeVarint(invocationId).writeBytes(payload);
-    new PayloadTrailer(traceContext, isLegacy).writeTo(writer);
+    writer.writeByte((traceContext == null ? 0 : HAS_TRACE) | (isLegacy ? 0 : IS_MARKED));
+    if (traceContext != null) {
+      traceContext.writeTo(writer);
+    }
   }
 
   public static Emit readFrom(ByteReader reader) {
@@ -44,9 +53,17 @@ public record Emit(
     String key = reader.readString();
     long invocationId = reader.readVarint();
     byte[] payload = reader.readBytes();
-    PayloadTrailer trailer = PayloadTrailer.readFrom(reader);
+    int flags = reader.readByte();
+    if ((flags & ~(HAS_TRACE | IS_MARKED)) != 0) {
+      throw new MalformedDataException("an emit has the unknown flags " + flags);
+    }
     return new Emit(
-        keyType, key, invocationId, payload, trailer.traceContext(), trailer.isLegacy());
+        keyType,
+        key,
+        invocationId,
+        payload,
+        (flags & HAS_TRACE) == 0 ? null : TraceContext.readFrom(reader),
+        (flags & IS_MARKED) == 0);
   }
 
   public static List<Emit> readBlock(byte[] block) {

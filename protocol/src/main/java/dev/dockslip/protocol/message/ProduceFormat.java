@@ -31,6 +31,8 @@ final class ProduceFormat {
 
   private static final int HAS_INSTANCE_ID = 2;
 
+  private static final int HAS_LEGACY_INPUTS = 4;
+
   private ProduceFormat() {}
 
   static int estimateSize(Request.Produce produce) {
@@ -51,7 +53,11 @@ final class ProduceFormat {
         .writeVarint(produce.answeredPosition())
         .writeVarint(
             (produce.allowsRefusedInputs() ? ALLOWS_REFUSED_INPUTS : 0)
-                | (produce.instanceId() != 0 ? HAS_INSTANCE_ID : 0));
+                | (produce.instanceId() != 0 ? HAS_INSTANCE_ID : 0)
+                | (produce.lastLegacyPosition() != 0 ? HAS_LEGACY_INPUTS : 0));
+    if (produce.lastLegacyPosition() != 0) {
+      writer.writeVarint(produce.lastLegacyPosition());
+    }
     if (produce.instanceId() != 0) {
       writer.writeLong(produce.instanceId());
     }
@@ -81,9 +87,10 @@ final class ProduceFormat {
     long settledPosition = reader.readVarint();
     long answeredPosition = reader.readVarint();
     int flags = reader.readVarintAsInt();
-    if (flags > (ALLOWS_REFUSED_INPUTS | HAS_INSTANCE_ID)) {
+    if (flags > (ALLOWS_REFUSED_INPUTS | HAS_INSTANCE_ID | HAS_LEGACY_INPUTS)) {
       throw new MalformedDataException("a batch has the unknown flags " + flags);
     }
+    long lastLegacyPosition = (flags & HAS_LEGACY_INPUTS) != 0 ? reader.readVarint() : 0;
     long instanceId = (flags & HAS_INSTANCE_ID) != 0 ? reader.readLong() : 0;
     PositionToken token = PositionToken.read(reader);
     List<Input> inputs = reader.readList(new InputReader(previousPosition)::readInput);
@@ -97,7 +104,8 @@ final class ProduceFormat {
         (flags & ALLOWS_REFUSED_INPUTS) != 0,
         inputs,
         instanceId,
-        token);
+        token,
+        lastLegacyPosition);
   }
 
   /** The decoding state that the inputs of one batch share. */

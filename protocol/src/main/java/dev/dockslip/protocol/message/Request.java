@@ -124,6 +124,7 @@ public sealed interface Request extends Message {
    * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
    *     cluster that was founded again repeats epochs, but not this id
    * @param token replaces the producer's stored token, if its version is higher
+   * @param lastLegacyPosition the inputs up to here are messages from before data format 4
    */
   record Produce(
       int partition,
@@ -135,8 +136,35 @@ public sealed interface Request extends Message {
       boolean allowsRefusedInputs,
       List<Input> inputs,
       long instanceId,
-      PositionToken token)
+      PositionToken token,
+      long lastLegacyPosition)
       implements ToPartition {
+    /** Creates a batch of new inputs. */
+    public Produce(
+        int partition,
+        String producer,
+        long epoch,
+        long previousPosition,
+        long settledPosition,
+        long answeredPosition,
+        boolean allowsRefusedInputs,
+        List<Input> inputs,
+        long instanceId,
+        PositionToken token) {
+      this(
+          partition,
+          producer,
+          epoch,
+          previousPosition,
+          settledPosition,
+          answeredPosition,
+          allowsRefusedInputs,
+          inputs,
+          instanceId,
+          token,
+          /* lastLegacyPosition= */ 0);
+    }
+
     /** Creates a batch of whichever instance has {@code epoch}. */
     public Produce(
         int partition,
