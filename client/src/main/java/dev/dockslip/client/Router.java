@@ -55,7 +55,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
 
   private final PlacementReports placementReports = new PlacementReports();
-
+  private final InputReporter inputReporter;
   private volatile Placement placement;
   private long tickCount;
 
@@ -74,6 +74,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     for (Placement.Partition partition : placement.partitions()) {
       routesByPartition.put(partition.id(), new Route(partition, linksByNodeId));
     }
+    inputReporter = new InputReporter(loop, routesByPartition.values());
   }
 
   void start() {
@@ -83,6 +84,10 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   ClientLoop getLoop() {
     return loop;
+  }
+
+  InputReporter getInputReporter() {
+    return inputReporter;
   }
 
   Duration getRequestTimeout() {
@@ -222,6 +227,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   public void onNotification(NodeLink link, Response notification) {
     if (notification instanceof Response.Leader leader) {
       getRoute(leader.partition()).handleNotification(link, leader);
+    } else if (notification instanceof Response.InputQuery query) {
+      inputReporter.answerQuery(query);
     } else if (notification instanceof Response.PlacementChanged change) {
       if (change.version() > announcedVersion) {
         announcedVersion = change.version();
@@ -243,6 +250,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     if (++tickCount % POLL_INTERVAL_TICKS == 0) {
       getRoutes().forEach(Route::pollReplicas);
       pollPlacement();
+      inputReporter.onTick();
       if (observers.stream().anyMatch(NodeObserver::needsAllLinks)) {
         linksByNodeId.values().forEach(NodeLink::markInUse);
       }
@@ -254,6 +262,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   @Override
   public void onClientClose(DockslipException cause) {
+    // The links were started after this router, so they are still open.
+    inputReporter.close();
     loop.removeActivity(this);
   }
 

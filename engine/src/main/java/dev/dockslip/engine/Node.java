@@ -134,7 +134,14 @@ public final class Node {
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     clients =
         new ClientConnections(
-            nodeId, application, partitions, controlPlane, recovery, callScheduler, previews);
+            nodeId,
+            application,
+            partitions,
+            controlPlane,
+            recovery,
+            callScheduler,
+            previews,
+            environment.eventLoop());
     peers =
         new PeerMessages(
             replication,

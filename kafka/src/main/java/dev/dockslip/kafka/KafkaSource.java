@@ -180,6 +180,8 @@ final class KafkaSource implements Connector {
           .forEach(
               (topicPartition, next) ->
                   partitions.get(topicPartition.partition()).finishPoll(next));
+      partitions.forEach(
+          partition -> partition.reportLag(consumer.currentLag(partition.getTopicPartition())));
       if (topic.partitions().size() > partitions.size()) {
         addPartitions(topic, claim, StoredState.TOKENS);
         seekPartitions();

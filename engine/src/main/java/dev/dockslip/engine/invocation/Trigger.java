@@ -35,7 +35,11 @@ public sealed interface Trigger {
               reader.readBytes(),
               TraceContext.readNullable(reader),
               tag == Event.FORMAT_3_TAG);
-      case Timer.TAG -> Timer.readFields(reader);
+      case Timer.FORMAT_3_TAG -> Timer.readFields(reader);
+      case Timer.TAG -> {
+        Timer timer = Timer.readFields(reader);
+        yield timer.withInputWatermark(timer.dueTime() - reader.readVarint());
+      }
       case AsyncResult.FORMAT_3_TAG -> AsyncResult.readFields(reader, "", /* isLate= */ false);
       case AsyncResult.TAG ->
           AsyncResult.readFields(reader, reader.readString(), reader.readBoolean());
@@ -75,12 +79,28 @@ public sealed interface Trigger {
     }
   }
 
-  /** A named timer, ordered by due time and then by name. */
-  record Timer(String name, long dueTime, byte[] payload, boolean isLegacy) implements Trigger {
+  /**
+   * A named timer, ordered by due time and then by name.
+   *
+   * @param inputWatermark that of its firing, and otherwise the due time
+   */
+  record Timer(String name, long dueTime, byte[] payload, boolean isLegacy, long inputWatermark)
+      implements Trigger {
     /** Set in the stored due time, which is below it, if data format 4 has written a payload. */
     static final long PAYLOAD_MARK = 1L << 48;
 
-    private static final int TAG = 1;
+    /** A firing without a watermark. Its handler has acted as if its inputs were complete. */
+    private static final int FORMAT_3_TAG = 1;
+
+    private static final int TAG = 3;
+
+    public Timer(String name, long dueTime, byte[] payload, boolean isLegacy) {
+      this(name, dueTime, payload, isLegacy, dueTime);
+    }
+
+    Timer withInputWatermark(long watermark) {
+      return new Timer(name, dueTime, payload, isLegacy, Math.min(watermark, dueTime));
+    }
 
     public Timer(String name, long dueTime, byte[] payload) {
       this(name, dueTime, payload, /* isLegacy= */ false);
@@ -110,6 +130,7 @@ public sealed interface Trigger {
     @Override
     public void writeTo(ByteWriter writer) {
       writeFields(writer.writeByte(TAG));
+      writer.writeVarint(dueTime - inputWatermark);
     }
   }
 

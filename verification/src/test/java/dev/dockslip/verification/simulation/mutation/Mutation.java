@@ -97,11 +97,11 @@ enum Mutation {
       Rewrite.skip("engine.invocation.StateViews$TimerView.cancel", "removeTimer"),
       "TimersExactlyOnce"),
   TIMERS_LATE(
-      Rewrite.addToResult("engine.processor.PartitionProcessor.beginRound", "getTimerTime", -6_000),
+      Rewrite.addToResult("engine.processor.PartitionProcessor.beginRound", "getTimeAt", -6_000),
       "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
       Rewrite.replaceResult(
-          "engine.invocation.InvocationStarter.startWaitingInput", "arrivalTime", 0L),
+          "engine.invocation.InvocationStarter.startWaitingInput", "submitTime", 0L),
       "TimersOrderedWithInputs"),
   RECOVERY_IDS_COUNTED(
       Rewrite.replaceResult("engine.replication.RecoveryIds.createFirstTerm", "toSeconds", 0L),
