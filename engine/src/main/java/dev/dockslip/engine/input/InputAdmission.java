@@ -135,14 +135,19 @@ public final class InputAdmission {
     producers.consumePosition(producer, input);
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
-        new Trigger.Event(producer.id, input.position(), input.payload(), input.traceContext());
+        new Trigger.Event(
+            producer.id,
+            input.position(),
+            input.payload(),
+            input.traceContext(),
+            input.position() <= batch.lastLegacyPosition());
     if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
         && batch.allowsRefusedInputs()) {
       producers.reportRefused(keyId, event);
       return null;
     }
     Execution run = startEvent(row, event, head, input.submitNanos());
-    if (run != null && decodedEvents != null) {
+    if (run != null && decodedEvents != null && !event.isLegacy()) {
       run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
     }
     return run;
