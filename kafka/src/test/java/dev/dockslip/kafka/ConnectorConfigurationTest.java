@@ -55,6 +55,8 @@ class ConnectorConfigurationTest {
           source.second.topic = a                             | source.second.key-type is missing
           source.second.topic = a,b                           | expected one topic name
           source.topic = a                                    | expected source.NAME.SETTING
+          source.tracking.allow-compaction = yes              | expected true or false
+          sink.updates.partition-count = 0                    | sink.updates.partition-count = 0
           source.tracking.start = now                         | expected earliest or latest
           source.tracking.dead-letter-topic = shipment-events | already uses this topic
           sink.updates.cursor-topic = shipment-updates        | already uses this topic
@@ -77,6 +79,17 @@ class ConnectorConfigurationTest {
   void refusesInvalidSetting(String line, String expectedMessage) {
     assertThatThrownBy(() -> loadText(readDocumentedFile() + line))
         .hasMessageContainingAll("connectors.properties", expectedMessage);
+  }
+
+  @Test
+  void readsCompactionAndPartitionCount() throws IOException {
+    ConnectorConfiguration configuration =
+        loadText(
+            readDocumentedFile()
+                + "source.tracking.allow-compaction = True\nsink.updates.partition-count = 6\n");
+
+    assertThat(configuration.sources().getFirst().allowsCompaction()).isTrue();
+    assertThat(configuration.sinks().getFirst().partitionCount()).isEqualTo(6);
   }
 
   @Test

@@ -59,7 +59,7 @@ public final class StoreRepair {
   /**
    * Repairs the closed store in {@code directory} if RocksDB's manifest differs from its mirror.
    */
-  public static void repairManifest(Path directory, StateStoreSettings settings, long hashSeed)
+  static void repairManifest(Path directory, StateStoreSettings settings, long hashSeed)
       throws IOException {
     new StoreRepair(directory, settings, hashSeed).repairManifest();
   }
