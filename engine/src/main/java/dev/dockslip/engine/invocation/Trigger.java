@@ -18,9 +18,7 @@ public sealed interface Trigger {
   }
 
   /** Returns whether a release before data format 4 has stored the payload. */
-  default boolean isLegacy() {
-    return false;
-  }
+  boolean isLegacy();
 
   /** Returns a short description for operators. */
   String describe();
@@ -142,6 +140,11 @@ public sealed interface Trigger {
           reader.readVarintAsSignedInt(),
           reader.readBytes(),
           TraceContext.readNullable(reader));
+    }
+
+    @Override
+    public boolean isLegacy() {
+      return service.isEmpty();
     }
 
     AsyncResult withResult(AttemptResult.Definite result) {
