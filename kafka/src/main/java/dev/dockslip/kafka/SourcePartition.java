@@ -10,6 +10,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,9 @@ final class SourcePartition {
    */
   private final AtomicBoolean hasSkippedConflict = new AtomicBoolean();
 
+  /** The timestamp of the last record that was read, and so about that of the next one. */
+  private long lastTimestampMillis;
+
   SourcePartition(
       TopicPartition topicPartition,
       SourceSettings settings,
@@ -85,6 +89,7 @@ final class SourcePartition {
     leaderEpoch = token.leaderEpoch();
     lastRecord = skipsTruncationCheck ? null : token.lastRecord();
     submittedEndOffset = producer.getHighestPosition();
+    reportLag(OptionalLong.empty());
     resumeOffset = findResumeOffset();
     storedOffset = resumeOffset;
     nextOffset =
@@ -193,6 +198,7 @@ final class SourcePartition {
 
   private void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
+    lastTimestampMillis = Math.max(0, record.timestamp());
     if (record.leaderEpoch().isPresent()) {
       int epoch = record.leaderEpoch().get();
       if (offset >= submittedEndOffset && leaderEpoch.hasRecordAfter(epoch)) {
@@ -226,6 +232,15 @@ final class SourcePartition {
     checkExpectedRecord(next.offset() - 1, /* record= */ null);
     next.leaderEpoch().ifPresent(epoch -> observeEpoch(epoch, next.offset() - 1));
     skipTo(next.offset());
+  }
+
+  /** Lowers the timers' input watermark unless {@code unreadCount} is known to be 0. */
+  void reportLag(OptionalLong unreadCount) {
+    if (unreadCount.orElse(1) > 0) {
+      producer.setSourceTime(Instant.ofEpochMilli(lastTimestampMillis));
+    } else {
+      producer.clearSourceTime();
+    }
   }
 
   /**

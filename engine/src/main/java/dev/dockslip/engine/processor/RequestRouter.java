@@ -16,6 +16,7 @@ import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.recovery.RecoveryLoss;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
@@ -29,6 +30,7 @@ final class RequestRouter {
   private final LeaderContext context;
   private final Streams streams;
   private final InputAdmission admission;
+  private final KnownClients clients;
   private final Subscriptions subscriptions;
   private final ConsumerGroups consumerGroups;
   private final KeyQueries queries;
@@ -47,6 +49,7 @@ final class RequestRouter {
       LeaderContext context,
       Streams streams,
       InputAdmission admission,
+      KnownClients clients,
       Subscriptions subscriptions,
       KeyQueries queries,
       KeyCommands commands,
@@ -56,6 +59,7 @@ final class RequestRouter {
     this.context = context;
     this.streams = streams;
     this.admission = admission;
+    this.clients = clients;
     this.subscriptions = subscriptions;
     this.consumerGroups = new ConsumerGroups(context);
     this.scans = new LogScanQueue(context);
@@ -75,11 +79,16 @@ final class RequestRouter {
         case Request.Produce _,
             Request.SubmitEvent _,
             Request.OpenProducer _,
-            Request.OpenNamedProducer _ -> {
-          admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+            Request.OpenNamedProducer _ ->
+            admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
+        case Request.RegisterClient registration -> {
+          clients.registerClient(caller, registration);
+          context.host().respond(caller, new Response.Done());
         }
-        case Request.AnnounceInputs announcement ->
-            admission.announceInputs(caller, announcement, arrivalNanos);
+        case Request.ReportInputs report -> {
+          clients.handleReport(caller, report);
+          context.host().respond(caller, new Response.Done());
+        }
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);
         case Request.PeekEmits peek -> subscriptions.peekEmits(caller, peek, bulkReadReserve);
         case Request.JoinSubscription join ->

@@ -172,7 +172,7 @@ public final class ScriptedApplication {
 
     @Override
     public void onEvent(Context context, Command command) {
-      runScript(context, InvocationReport.Trigger.EVENT, "", command);
+      runScript(context, InvocationReport.Trigger.EVENT, "", 0, command);
     }
 
     @Override
@@ -182,7 +182,12 @@ public final class ScriptedApplication {
               ? new Command(timer.name(), 0)
               : timer.decodePayload(Command.CODEC);
       String detail = timer.name() + "@" + timer.dueTime().toEpochMilli();
-      runScript(context, InvocationReport.Trigger.TIMER, detail, command);
+      runScript(
+          context,
+          InvocationReport.Trigger.TIMER,
+          detail,
+          timer.inputWatermark().toEpochMilli(),
+          command);
     }
 
     @Override
@@ -195,7 +200,7 @@ public final class ScriptedApplication {
       if (command.abandonsCalls()) {
         context.abandonCall(result.name());
       }
-      runScript(context, InvocationReport.Trigger.CALL_RESULT, detail, command);
+      runScript(context, InvocationReport.Trigger.CALL_RESULT, detail, 0, command);
     }
 
     @Override
@@ -209,7 +214,11 @@ public final class ScriptedApplication {
     }
 
     private void runScript(
-        Context context, InvocationReport.Trigger trigger, String triggerDetail, Command command) {
+        Context context,
+        InvocationReport.Trigger trigger,
+        String triggerDetail,
+        long inputWatermarkMillis,
+        Command command) {
       runListener.onRun(new KeyId(keyType, context.key()), context, trigger, command);
       Script script = scripts.getScript(command.id());
       StoredValue<String> head = context.state(getValue(HEAD_NAME));
@@ -225,6 +234,7 @@ public final class ScriptedApplication {
           new InvocationReport(
               trigger,
               triggerDetail,
+              inputWatermarkMillis,
               command,
               context.invocationId(),
               context.now().toEpochMilli(),
