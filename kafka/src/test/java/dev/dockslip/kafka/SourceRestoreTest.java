@@ -65,6 +65,7 @@ class SourceRestoreTest {
       Thread.sleep(3000);
 
       restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
+      cluster.startAndRecover();
 
       source.expectFailure("(?i)restore|recover|fenced", () -> false);
     }

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk deletions free what they name, page by page, and nothing that has arrived since. */
 class PurgeTest extends SimulatedScenario {
@@ -110,13 +112,17 @@ class PurgeTest extends SimulatedScenario {
     assertEmits("key", "later");
   }
 
-  @Test
-  void deadLettersAreDiscardedByKeyTypeAndError() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadLettersAreDiscardedByKeyTypeAndError(boolean discardsEmitsFirst) {
     partitionCount = 2;
     startClusterThatRejectsEvents();
     rejectEvents(3_000, "obsolete");
     rejectEvents(10, "valuable");
     Admin admin = client.getAdmin();
+    if (discardsEmitsFirst) {
+      assertThat(awaitResult(admin.discardEmits("dead-letters"))).isEqualTo(3_010);
+    }
 
     assertThat(awaitResult(admin.discardDeadLetters("other", ""))).isZero();
     assertThat(awaitResult(admin.discardDeadLetters("item", "obsolete"))).isEqualTo(3_000);
@@ -124,7 +130,7 @@ class PurgeTest extends SimulatedScenario {
         .hasSize(10)
         .allMatch(letter -> letter.error().contains("valuable"));
     assertThat(awaitResult(admin.discardDeadLetters("", ""))).isEqualTo(10);
-    assertThat(awaitResult(admin.discardEmits("dead-letters"))).isEqualTo(3_010);
+    runFor(Duration.ofSeconds(1));
 
     assertBacklogIsEmpty();
   }
