@@ -25,6 +25,8 @@ first unprocessed hint, so a scan does not start in the tombstones of fired ones
 
 ## Order between timers and inputs
 
+This was the first design. [Submit times](input-watermark.md) have replaced arrival times and the grace period.
+
 Each input is stamped with its arrival time, and the key's row knows its earliest due time without a
 further read. The earlier of the two runs first, on every path. Timers do not fire past the arrival
 time of the oldest queued input, since that input may cancel them.

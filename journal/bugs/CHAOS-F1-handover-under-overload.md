@@ -1,4 +1,6 @@
-# CHAOS-F1: a handover under overload lets a late input precede its timer (open)
+# CHAOS-F1: a handover under overload lets a late input precede its timer (closed)
+
+[Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
 **Found by** the developers, with `bin/chaos overload --seed 42001`. No fault was injected. The live producer was 20 s behind when the controller
 gave a slow node's partition to another. The run had 1,061 violations of `TIMER_ORDER` and 498 of `TIMER_DEADLINE`. Its six printed examples all

@@ -1,4 +1,6 @@
-# K8 and K1: pings and timers under lasting overload (partly fixed)
+# K8 and K1: pings and timers under lasting overload (closed)
+
+[Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
 **Found by** the developers, as the remainders of [K8](K8-slow-resend.md) and [K1](K1-timers-behind-input.md).
 

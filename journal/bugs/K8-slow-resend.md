@@ -1,4 +1,6 @@
-# K8: a ping in a producer's buffer did not cancel its timer (partly fixed)
+# K8: a ping in a producer's buffer did not cancel its timer (closed)
+
+[Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
 **Found by** the developers, and on real processes by the independent tester of histories.
 

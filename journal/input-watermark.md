@@ -1,0 +1,61 @@
+# Submit times and the input watermark
+
+## Problem
+
+Inputs were ordered with timers by their arrival. Three patches made up for inputs that arrive late: grace periods backdated
+everything after an outage, producers announced each buffered input, and spills moved the queue into inboxes. They gave wrong
+answers in both directions ([CHAOS-F1](bugs/CHAOS-F1-handover-under-overload.md), [K8](bugs/K8-slow-resend.md)).
+
+The checkers got the [contract](../docs/guarantees.md#timers) first. The old engine then failed it, with every firing claiming complete inputs:
+
+| check | old engine | new engine |
+| --- | --- | --- |
+| `bin/simulate`, from seed 1 | violations in 143 of 200 seeds, of both directions | none in 300 seeds |
+| `bin/chaos kill --seed 43002` | 9,751 of `TIMER_ORDER` at 15,000 events/s | none at 50,000 events/s |
+
+The first figure overstates the old bugs. The checker then had a mistake of its own: it took the last submission of a repeated
+single event instead of the first. With that mistake and without an exception for stalled producers, the new engine failed 74 of 200 seeds.
+
+## Which keys have earlier input
+
+| option | cost | verdict |
+| --- | --- | --- |
+| An index of announced keys on the leader | Per buffered input: a hash, about 11 bytes on the wire, 14 bytes and a sort on the leader. It took 15 to 18% of the rate whenever producers lagged. A new leader needs every buffer announced again | The old design. Deleted |
+| **Ask lagging clients about the due keys** | Per firing: 8 bytes and one map lookup for each lagging client. Nothing on the leader per input | Chosen |
+| The same, with a scan of the buffer per query | Up to 500,000 inputs per query | Not built. The client indexes its buffer instead, and only once it is asked |
+
+Asking loses if firings times lagging clients exceed the buffered inputs: a million timers and 100 lagging clients send 800 MB.
+An overloaded partition has to spend its time on input, which is when announcements cost most, so we accept that.
+
+A round trip per page of 512 hints would take 16 s for 40,000 timers at 200 ms. A cursor therefore reads up to 32 pages ahead while
+it waits. `TimerBurstTest` has that case, with 20 lagging clients.
+
+## Decisions
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Push or pull | The leader asks, every 0.5 s and when timers are due. An answer covers everything before the query was sent, without any clock | Reports every 200 ms would make every timer that late, or would have to promise the future |
+| What a client reports | Its oldest *unaccepted* input. That stays true under any leader and in any order with batches | Its oldest unsent input, which a refusal or a new leader makes false |
+| Whose clock | The client's monotonic clock. The node bounds its offset per connection, from pings and answers | Ages, which grow unnoticed in a paused node's socket. The partition's time, which can jump |
+| Whom a new leader waits for | The clients in the log | A fixed wait: too long after a planned handover, and silent about a client that never returns |
+| How a key waits | Its hint stays in place, and a list in memory returns to it | Moving the hint by 0.5 s: a key that waits for 20 s would cost 40 writes, with priority over the input that it waits for |
+| An outage | It holds the watermark, for HTTP callers and messages that still retry | Delaying the timers too. Without backdating, the late input fires its timer anyway |
+
+## Wrong guesses
+
+- **Any 3 s of refusals is a stall.** With 20 clients, a full request queue refused some for longer, and only 23,648 of 36,000 firings were timely and
+  complete. Only a quota's refusals count now.
+- **Registering with the first producer's session is early enough.** A client that died right after the opening was unknown. It now registers before it opens.
+- **An inbox item's stored watermark is good enough for a firing ahead of it.** An independent tester found 496 of 497 firings of a busy key incomplete on
+  a healthy cluster: the next input always came before the clients' next answers. Such a key now waits for those answers unless a client lags, and the
+  firing reads the submit times in its inbox (`HealthyWatermarkTest`).
+- **The watermark can use strict lower bounds.** Then an input just after the due time may always be from just before it. It now shares the submit
+  time's upper bound if the clock samples are within 50 ms.
+
+## What cannot be fixed
+
+A client that the partition does not know, or input that has not reached a client, looks like silence, and a silent key's timer must fire. A crashed
+client cannot be told from one that is cut off, so it is forgotten after a minute. Both are limits in the manual.
+
+An inbox is ordered by admission. If another producer's later input reaches the key first, the timer has to fire ahead of it, or that input has to wait
+for a lagging producer. The contract chooses the former, and the firing is incomplete.
