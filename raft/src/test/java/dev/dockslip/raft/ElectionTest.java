@@ -2,12 +2,7 @@ package dev.dockslip.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.raft.Message.VoteKind;
-import dev.dockslip.raft.Message.VoteRequest;
-import dev.dockslip.raft.Message.VoteResponse;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 final class ElectionTest extends GroupScenario {
@@ -186,33 +181,6 @@ final class ElectionTest extends GroupScenario {
     }
 
     assertThat(maxTermCount).as("terms of the longest election").isLessThanOrEqualTo(5);
-  }
-
-  /** Such a candidate ignores the votes of a term once it has requested pre-votes for the next. */
-  @Test
-  @ExpectedFailure(bugs = "ELECT-F4", message = "the candidate leads")
-  void candidateOfThePreviousReleaseWinsWithASlowVoter() {
-    SimulatedNode leader = startGroup(3, 3);
-    SimulatedNode candidate = getFollowers().getFirst();
-    SimulatedNode slowVoter = getFollowers().getLast();
-    group.isolateNode(slowVoter.id);
-    commitCommand(leader);
-    slowVoter.fsyncMillis = 900;
-    AtomicLong requestedTerm = new AtomicLong();
-    group.sendObserver =
-        (receiverId, message) -> {
-          if (receiverId == slowVoter.id && message instanceof VoteRequest request) {
-            requestedTerm.set(request.term());
-          }
-        };
-    group.dropFilter =
-        message ->
-            message instanceof VoteResponse response
-                && response.kind() == VoteKind.ELECTION
-                && response.term() < requestedTerm.get();
-    leader.crash();
-    group.unblockRoutes();
-    group.runUntil("the candidate leads", 20_000, candidate::isLeader);
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class ReplicationHost {
   /** Opens the local replicas, which blocks, connects to their peers and starts the heartbeats. */
   public void start() {
     host.isStarted = true;
-    host.addressProbe.sendProbe();
+    host.addressProbe.start();
     openReplicas();
     host.loop.execute(this::tick);
   }

@@ -117,6 +117,7 @@ class ClusterOperationsTest extends SimulatedScenario {
     copy.replaceStorage(files);
     copy.start();
     copy.expectFailure(error -> error.toString().contains("belongs to the member at"));
+    assertStaysReady(original);
     runFor(CONVERGENCE_TIME);
 
     assertThat(copy.isRunning()).as("the copy runs").isFalse();
@@ -137,11 +138,15 @@ class ClusterOperationsTest extends SimulatedScenario {
 
     duplicate.start();
 
+    assertStaysReady(original);
+    assertThat(duplicate.isRunning()).as("the duplicate runs").isFalse();
+  }
+
+  private void assertStaysReady(SimulatedNode member) {
     for (int step = 0; step < 500; step++) {
       runFor(Duration.ofMillis(10));
-      assertThat(original.isReady()).as("the member is ready").isTrue();
+      assertThat(member.isReady()).as("the member is ready").isTrue();
     }
-    assertThat(duplicate.isRunning()).as("the duplicate runs").isFalse();
   }
 
   @Test
