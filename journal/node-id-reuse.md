@@ -36,8 +36,8 @@ rolled back: it lost its vote 140 times in a minute.
 
 The first probe precedes all links, so the member is not disturbed. It is repeated every 5 s, for a duplicate that started
 while the member was down. A network that drops connections to one's own address delays a start by 1 s, and has no protection.
-A copy at another address had a similar effect: in one simulated schedule it took the id, and the running member stopped. The
-likely cause is that its connections replaced the member's until the controller took that one for silent; we did not trace it.
+A copy at another address had a similar effect: in one simulated schedule it took the id, and the running member stopped. The member's
+reports stopped arriving when the copy connected, so after 3 s the controller took it for silent.
 A start now also probes the placement's address for its id.
 
 The example now mounts files by the pod's name, so an unplanned pod has none.
