@@ -215,6 +215,14 @@ final class InputLedger {
     return batch == null ? lastBatchedPosition : batch.getPreviousPosition();
   }
 
+  int countUnansweredInputs() {
+    int inputCount = 0;
+    for (InputBatch batch : batches) {
+      inputCount += batch.isQuery() ? 0 : batch.getInputs().size();
+    }
+    return inputCount;
+  }
+
   @Nullable InputBatch findOldestUnansweredBatch() {
     for (InputBatch batch : batches) {
       if (!batch.isQuery()) {

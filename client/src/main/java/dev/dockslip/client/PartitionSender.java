@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With nothing in flight, a batch leaves at once. Each batch in flight raises the size that the
  * next one must reach, so batches grow with load. Where answers are slow, a smaller batch leaves
- * after a short linger. After a refusal, sending waits for the other answers and a backoff, and
- * restarts at the oldest batch.
+ * after a short linger. The {@link SendWindow} bounds the inputs in flight. After a refusal,
+ * sending waits for the other answers and a backoff, and restarts at the oldest batch.
  */
 final class PartitionSender implements Route.Observer {
+  /** A long round trip divides the same bytes into more batches. */
   static final int MAX_IN_FLIGHT_COUNT = 4;
+
   static final int PIPELINE_STEP_BYTES = 64 << 10;
   static final int MAX_BATCH_BYTES = 512 << 10;
 
@@ -66,6 +68,7 @@ final class PartitionSender implements Route.Observer {
   private final ProducerBuffer.PartitionQueue queue;
   private final InputLedger ledger;
   private final Backoff backoff;
+  private final SendWindow window;
   private final InputAnnouncer announcer;
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
@@ -105,6 +108,7 @@ final class PartitionSender implements Route.Observer {
             session.getSettings().acknowledgement(),
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
+    window = new SendWindow(route);
     backoff = Backoff.createForOverload(loop.getRandom());
     announcer = new InputAnnouncer(router, route, session, this::listUnacceptedAfter);
     lastQueryTimeNanos = loop.getNanoTime();
@@ -217,7 +221,8 @@ final class PartitionSender implements Route.Observer {
   /** Completes every input of a stopped sender. The buffer must refuse new ones already. */
   void abortInputs(DockslipException cause) {
     ledger.abortInputs(
-        buffer.takeInputs(queue, 0, Long.MAX_VALUE, /* splitPosition= */ 0), cause.getMessage());
+        buffer.takeInputs(queue, 0, Long.MAX_VALUE, Integer.MAX_VALUE, /* splitPosition= */ 0),
+        cause.getMessage());
   }
 
   @Override
@@ -226,6 +231,7 @@ final class PartitionSender implements Route.Observer {
     backingOff = false;
     overloadMessage = "";
     ledger.prepareResend();
+    window.reset();
     announcer.onRouteReset();
     sendBatches();
   }
@@ -243,9 +249,10 @@ final class PartitionSender implements Route.Observer {
     }
     backingOff = false;
     boolean isSerial = loop.getNanoTime() - pipeliningTimeNanos < 0;
+    int maxInFlightCount = Math.max(MAX_IN_FLIGHT_COUNT, window.getBatchCount());
     int queryCount = 0;
     for (InputBatch batch : ledger.getBatches()) {
-      if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
+      if (inFlightCount >= maxInFlightCount) {
         return;
       }
       boolean mustWait =
@@ -256,14 +263,19 @@ final class PartitionSender implements Route.Observer {
         sendBatch(batch);
       }
     }
-    while (inFlightCount < MAX_IN_FLIGHT_COUNT
+    while (inFlightCount < maxInFlightCount
         && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
+      int maxInputCount = window.getMaxBatchInputCount(ledger.countUnansweredInputs());
+      if (maxInputCount <= 0) {
+        return;
+      }
       // A partition that refuses new inputs still answers a batch of repeats.
       List<PendingInput> inputs =
           buffer.takeInputs(
               queue,
               hasLingered ? 0 : (long) inFlightCount * PIPELINE_STEP_BYTES,
-              MAX_BATCH_BYTES,
+              MAX_IN_FLIGHT_COUNT * MAX_BATCH_BYTES / maxInFlightCount,
+              maxInputCount,
               ledger.getAcceptedPosition());
       if (inputs.isEmpty()) {
         startLinger();
@@ -328,7 +340,15 @@ final class PartitionSender implements Route.Observer {
             session.getSettledPosition(),
             ledger.getAnsweredPosition(),
             session.allowsRefusedInputs());
-    route.send(request, response -> handleResponse(batch, request, previousAccepted, response));
+    long sendTimeNanos = lastSendTimeNanos;
+    route.send(
+        request,
+        response -> {
+          if (response instanceof Response.Produced produced && !batch.isQuery()) {
+            window.applyCredit(produced.credit(), loop.getNanoTime() - sendTimeNanos);
+          }
+          handleResponse(batch, request, previousAccepted, response);
+        });
   }
 
   private void handleResponse(

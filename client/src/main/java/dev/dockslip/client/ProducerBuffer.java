@@ -131,13 +131,14 @@ final class ProducerBuffer {
   }
 
   /**
-   * Removes inputs until their cost reaches {@code maxBytes}. If the queue is empty or holds less
-   * than {@code minBytes}, returns none, and arranges a wake-up for when that changes.
+   * Removes up to {@code maxCount} inputs, until their cost reaches {@code maxBytes}. If the queue
+   * is empty or holds less than {@code minBytes}, returns none, and arranges a wake-up for when
+   * that changes.
    *
    * @param splitPosition the returned inputs are either all above this position, or none is
    */
   List<PendingInput> takeInputs(
-      PartitionQueue queue, long minBytes, long maxBytes, long splitPosition) {
+      PartitionQueue queue, long minBytes, long maxBytes, int maxCount, long splitPosition) {
     lock.lock();
     try {
       if (queue.inputs.isEmpty() || queue.queuedBytes < minBytes) {
@@ -145,11 +146,13 @@ final class ProducerBuffer {
         return List.of();
       }
       List<PendingInput> inputs =
-          new ArrayList<>(queue.queuedBytes <= maxBytes ? queue.inputs.size() : 0);
+          new ArrayList<>(
+              queue.queuedBytes <= maxBytes ? Math.min(queue.inputs.size(), maxCount) : 0);
       long takenBytes = 0;
       long maxPosition =
           queue.inputs.element().getPosition() <= splitPosition ? splitPosition : Long.MAX_VALUE;
       while (takenBytes < maxBytes
+          && inputs.size() < maxCount
           && !queue.inputs.isEmpty()
           && queue.inputs.element().getPosition() <= maxPosition) {
         PendingInput input = queue.inputs.remove();

@@ -39,6 +39,7 @@ final class Route {
   private Placement.Partition partition;
   private long term;
   private int leaderlessPollCount;
+  private int windowInputCount = SendWindow.INITIAL_INPUT_COUNT;
   private int leaderId = NO_LEADER;
   private @Nullable NodeLink leaderLink;
 
@@ -61,6 +62,15 @@ final class Route {
 
   void setPartition(Placement.Partition newPartition) {
     partition = newPartition;
+  }
+
+  /** Returns the latest {@link SendWindow} of any producer, with which a new one starts. */
+  int getWindowInputCount() {
+    return windowInputCount;
+  }
+
+  void setWindowInputCount(int inputCount) {
+    windowInputCount = inputCount;
   }
 
   boolean isConnected() {

@@ -12,7 +12,10 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.scheduler.CreditIssuer;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.message.Credit;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
@@ -36,6 +39,7 @@ public final class InputAdmission {
       long arrivalNanos,
       long arrivalTime,
       int byteCount,
+      CreditIssuer.Sender sender,
       List<KeyId> keyIds,
       KeyLoader.Batch keyBatch) {}
 
@@ -49,6 +53,7 @@ public final class InputAdmission {
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final QueuedArrivals arrivals;
+  private final CreditIssuer credits;
   private long queuedBytes;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
@@ -56,6 +61,7 @@ public final class InputAdmission {
 
   private List<Input> inputs = List.of();
   private int inputIndex;
+  private int newInputCount;
   private @Nullable DecodedEvents decodedEvents;
 
   public InputAdmission(
@@ -77,9 +83,20 @@ public final class InputAdmission {
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
+    credits =
+        new CreditIssuer(context.settings().maxQueuedInputBytes(), context.clock().getNanoTime());
   }
 
   public void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
+    CreditIssuer.Sender sender = credits.getSender(caller.session(), getProducerName(request));
+    long waitNanos = queue.isEmpty() ? 0 : arrivalNanos - queue.element().arrivalNanos();
+    if (credits.isOverCredit(sender, waitNanos)) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d receives events faster than it runs them, and its queue holds %d requests"
+              .formatted(context.partition(), queue.size()));
+    }
+    credits.addRequest(sender);
     List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
@@ -88,6 +105,7 @@ public final class InputAdmission {
             arrivalNanos,
             context.clock().getTimerTime(arrivalNanos),
             byteCount,
+            sender,
             keyIds,
             keyLoader.getOpenBatch()));
     arrivals.addRequest(queue.getLast().arrivalTime(), keyIds);
@@ -130,7 +148,8 @@ public final class InputAdmission {
   public @Nullable Execution admitNext() {
     QueuedRequest head = queue.element();
     if (head.request() instanceof Request.SubmitEvent submission) {
-      return admitSingleEvent(removeHead(), submission);
+      removeHead(/* inputCount= */ 1);
+      return admitSingleEvent(head, submission);
     }
     if (producer == null) {
       beginRequest(head);
@@ -152,6 +171,7 @@ public final class InputAdmission {
       return null;
     }
     producer.lastPosition = input.position();
+    newInputCount++;
     long arrivalTime =
         Math.min(head.arrivalTime(), arrivals.getAnnouncements().removeAdmittedInputs(producer));
     KeyRow row = keys.load(keyId);
@@ -243,6 +263,7 @@ public final class InputAdmission {
         producer = producers.beginBatch(batch, head.caller().session());
         inputs = batch.inputs();
         inputIndex = 0;
+        newInputCount = 0;
         DecodedEvents events = new DecodedEvents(inputs, context.application());
         decodedEvents = context.host().offerOptionalTask(events) ? events : null;
       } else if (head.request() instanceof Request.OpenNamedProducer open) {
@@ -267,8 +288,11 @@ public final class InputAdmission {
               producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
     }
     producers.endBatch(producer);
-    recordLatencyAfterCommit(queue.element());
-    finishRequest(new Response.Produced(producer.takeBatchResults()));
+    QueuedRequest head = queue.element();
+    recordLatencyAfterCommit(head);
+    context.respondAfterCommit(
+        head.caller(),
+        new Response.Produced(producer.takeBatchResults(), removeHead(newInputCount)));
     producer = null;
     inputs = List.of();
     decodedEvents = null;
@@ -283,14 +307,30 @@ public final class InputAdmission {
   }
 
   private void finishRequest(Response response) {
-    context.respondAfterCommit(removeHead().caller(), response);
+    Caller caller = queue.element().caller();
+    removeHead(/* inputCount= */ 0);
+    context.respondAfterCommit(caller, response);
   }
 
-  private QueuedRequest removeHead() {
+  /** Removes a request that had {@code inputCount} new inputs, and returns its sender's credit. */
+  private Credit removeHead(int inputCount) {
     QueuedRequest head = queue.remove();
     arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
-    return head;
+    return credits.finishRequest(
+        head.sender(),
+        head.arrivalNanos(),
+        context.host().getNanoTime(),
+        inputCount,
+        head.byteCount());
+  }
+
+  private static @Nullable String getProducerName(Request request) {
+    return switch (request) {
+      case Request.Produce batch -> batch.producer();
+      case Request.SubmitEvent _ -> null;
+      default -> "";
+    };
   }
 
   private boolean isRepeat(Request.Produce batch, Session session) {

@@ -82,7 +82,11 @@ public sealed interface Response extends Message {
    * Every input of the batch is durable. Those that {@code results} omits are processed, without a
    * reply. For those that it reports as accepted, {@link InputsCompleted} follows.
    */
-  record Produced(List<InputResult> results) implements Response {}
+  record Produced(List<InputResult> results, Credit credit) implements Response {
+    public Produced(List<InputResult> results) {
+      this(results, Credit.UNLIMITED);
+    }
+  }
 
   /**
    * A notification of the final outcome of inputs that were accepted earlier. It goes to the

@@ -83,8 +83,15 @@ final class ResponseFormats {
               133,
               Response.Produced.class,
               (response, writer) ->
-                  writer.writeList(response.results(), ResponseFormats::writeResult),
-              reader -> new Response.Produced(reader.readList(ResponseFormats::readResult))),
+                  writer
+                      .writeList(response.results(), ResponseFormats::writeResult)
+                      .writeVarint(response.credit().inputIntervalNanos())
+                      .writeVarint(response.credit().queueNanos())
+                      .writeVarint(response.credit().targetQueueNanos()),
+              reader ->
+                  new Response.Produced(
+                      reader.readList(ResponseFormats::readResult),
+                      new Credit(reader.readVarint(), reader.readVarint(), reader.readVarint()))),
           new MessageFormat<>(
               134,
               Response.InputsCompleted.class,

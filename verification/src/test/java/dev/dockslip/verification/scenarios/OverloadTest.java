@@ -18,6 +18,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class OverloadTest extends LoadScenario {
   private static final SimulatedWorkerScheduler.Costs FAST_HANDLER =
       new SimulatedWorkerScheduler.Costs(/* runNanos= */ 10_000, /* logByteNanos= */ 8_000);
+  private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(10);
+  private static final double OVERLOAD_FACTOR = 2.5;
+  private static final double FINAL_FACTOR = 0.5;
+  private static final double MIN_EFFICIENCY = 0.9;
   private static final int KEY_COUNT = 1000;
 
   /** Each also sets a timer with one event in ten. */
@@ -31,6 +35,36 @@ class OverloadTest extends LoadScenario {
   OverloadTest() {
     eventHandler = OverloadTest::handleEvent;
     timerHandler = (_, _) -> {};
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void throughputStaysDuringAnOverloadAndTheBacklogThenDrains(Workload workload) {
+    startCluster(FAST_HANDLER);
+    Load load = new Load("load", () -> createSubmission(workload));
+    double capacity = load.measureCapacity();
+
+    load.eventsPerSecond = OVERLOAD_FACTOR * capacity;
+    double overloadRate = load.measureRate(OVERLOAD_DURATION);
+    long overloadBacklogBytes = readPartitionStatus().backlogBytes();
+    load.eventsPerSecond = FINAL_FACTOR * capacity;
+    double drainRate = load.measureRate(OVERLOAD_DURATION.multipliedBy(2));
+    System.out.println(
+        "DBG "
+            + workload
+            + " "
+            + capacity
+            + " "
+            + overloadRate / capacity
+            + " "
+            + drainRate / capacity
+            + " "
+            + overloadBacklogBytes);
+    assertThat(drainRate / capacity).as("throughput of the drain").isGreaterThan(MIN_EFFICIENCY);
+    assertThat(overloadRate / capacity).as("goodput of the overload").isGreaterThan(MIN_EFFICIENCY);
+    assertThat(overloadBacklogBytes).as("bytes of the partition's backlog").isLessThan(64 << 10);
+    runFor(OVERLOAD_DURATION.multipliedBy(2));
+    assertNoBacklog(load);
   }
 
   @ParameterizedTest

@@ -1,0 +1,141 @@
+package dev.dockslip.engine.scheduler;
+
+import dev.dockslip.engine.input.Session;
+import dev.dockslip.protocol.message.Credit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a partition's time among the senders of its queue, so that a backlog stays with them.
+ *
+ * <p>A request is charged the time for which it is first in the queue, which includes timers, waits
+ * for a thread and congestion of the log. In each period, every sender may use as much time as the
+ * largest one did in the previous period, plus the idle time. Senders with a backlog therefore get
+ * equal parts of what the others leave. See journal/credit.md.
+ */
+public final class CreditIssuer {
+  /** The goal for an input's latency. A shorter queue would make the batches smaller. */
+  private static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The delay that HTTP asks of a refused caller. Waiting in the queue is faster up to that. */
+  private static final long MAX_SINGLE_EVENT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A producer, an outbox, or without {@code producer} a connection's single events. */
+  private record SenderId(Session session, @Nullable String producer) {}
+
+  /** What is known of one sender's requests. */
+  public static final class Sender {
+    private final boolean sendsSingleEvents;
+    private int queuedCount;
+    private long periodNanos;
+
+    /** This and {@link #recentInputCount} are halved after each period. */
+    private double recentNanos;
+
+    private double recentInputCount;
+
+    private Sender(boolean sendsSingleEvents) {
+      this.sendsSingleEvents = sendsSingleEvents;
+    }
+  }
+
+  private final long targetQueueBytes;
+  private final Map<SenderId, Sender> senders = new HashMap<>();
+  private long periodStartNanos;
+  private long periodBytes;
+  private long lastFinishNanos;
+  private long targetQueueNanos = TARGET_QUEUE_NANOS;
+
+  /** The fraction of the time that each sender may use. */
+  private double share = 1;
+
+  /** The largest fraction that a sender of single events has used. */
+  private double singleEventShare;
+
+  /** Keeps the queue at half of {@code maxQueuedBytes}, from which requests are refused. */
+  public CreditIssuer(long maxQueuedBytes, long nowNanos) {
+    targetQueueBytes = maxQueuedBytes / 2;
+    periodStartNanos = nowNanos;
+    lastFinishNanos = nowNanos;
+  }
+
+  /** Returns the sender of a new request. {@code producer} is null for a single event. */
+  public Sender getSender(Session session, @Nullable String producer) {
+    return senders.computeIfAbsent(
+        new SenderId(session, producer), _ -> new Sender(producer == null));
+  }
+
+  /**
+   * Returns whether a request must be refused, while the oldest one has been queued for {@code
+   * waitNanos}. Single events have no window, so their callers keep the backlog that way.
+   */
+  public boolean isOverCredit(Sender sender, long waitNanos) {
+    return sender.sendsSingleEvents
+        && waitNanos > TARGET_QUEUE_NANOS
+        && sender.queuedCount * getInputIntervalNanos(sender) > MAX_SINGLE_EVENT_WAIT_NANOS;
+  }
+
+  public void addRequest(Sender sender) {
+    sender.queuedCount++;
+  }
+
+  /** Charges the first request of the queue, of whose inputs {@code inputCount} were new. */
+  public Credit finishRequest(
+      Sender sender, long arrivalNanos, long nowNanos, int inputCount, int byteCount) {
+    long queueNanos = nowNanos - arrivalNanos;
+    long serviceNanos = Math.min(queueNanos, nowNanos - lastFinishNanos);
+    lastFinishNanos = nowNanos;
+    periodBytes += byteCount;
+    sender.periodNanos += serviceNanos;
+    sender.recentNanos += serviceNanos;
+    sender.recentInputCount += inputCount;
+    // A period covers the whole queue, so that it includes every sender.
+    if (nowNanos - periodStartNanos >= Math.max(TARGET_QUEUE_NANOS, queueNanos)) {
+      finishPeriod(nowNanos);
+    }
+    sender.queuedCount--;
+    // A producer may queue as much work as a sender of single events does.
+    long singleEventQueueNanos = (long) (queueNanos * singleEventShare / share);
+    return new Credit(
+        getInputIntervalNanos(sender),
+        queueNanos,
+        Math.max(targetQueueNanos, singleEventQueueNanos));
+  }
+
+  private long getInputIntervalNanos(Sender sender) {
+    return Math.max(1, (long) (sender.recentNanos / Math.max(1, sender.recentInputCount) / share));
+  }
+
+  private void finishPeriod(long nowNanos) {
+    senders.values().removeIf(sender -> sender.periodNanos == 0 && sender.queuedCount == 0);
+    long busyNanos = 0;
+    long maxNanos = 0;
+    long maxSingleEventNanos = 0;
+    for (Sender sender : senders.values()) {
+      busyNanos += sender.periodNanos;
+      maxNanos = Math.max(maxNanos, sender.periodNanos);
+      if (sender.sendsSingleEvents) {
+        maxSingleEventNanos = Math.max(maxSingleEventNanos, sender.periodNanos);
+      }
+      sender.periodNanos = 0;
+      sender.recentNanos /= 2;
+      sender.recentInputCount /= 2;
+    }
+    double periodNanos = nowNanos - periodStartNanos;
+    // All senders are offered the idle time at once, so the share grows gradually.
+    share =
+        Math.min(
+            (maxNanos + periodNanos - busyNanos) / periodNanos,
+            share * (1 + periodNanos / TARGET_QUEUE_NANOS));
+    singleEventShare = Math.min(share, maxSingleEventNanos / periodNanos);
+    targetQueueNanos =
+        (long)
+            Math.min(
+                TARGET_QUEUE_NANOS,
+                (double) targetQueueBytes * busyNanos / Math.max(1, periodBytes));
+    periodStartNanos = nowNanos;
+    periodBytes = 0;
+  }
+}

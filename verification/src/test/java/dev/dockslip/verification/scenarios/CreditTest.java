@@ -1,0 +1,217 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backlog stays in the clients, fairly among them, and a healthy load does not notice credit. */
+class CreditTest extends LoadScenario {
+  private static final long SLOW_RUN_NANOS = 1_000_000;
+  private static final long FAST_RUN_NANOS = 10_000;
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+  private static final Duration MEASURED_TIME = Duration.ofSeconds(5);
+
+  private int loadCount;
+  private int keyIndex;
+
+  CreditTest() {
+    eventHandler = (context, _) -> context.state(COUNT).set(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "6, 0", "60, 0", "6, 50", "3, 300"})
+  void backloggedProducersGetEqualPartsAndLeaveTheQueueShort(int producerCount, int delayMillis) {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    Load light = addLoad(/* delayMillis= */ 0, 0.01 * capacity);
+    // They start in turn, with different rates, and only the first has the delay.
+    List<Load> loads =
+        IntStream.range(0, producerCount)
+            .mapToObj(
+                index ->
+                    addLoad(
+                        index == 0 ? delayMillis : 0, (2 + index % 3) * capacity / producerCount))
+            .toList();
+    runFor(SETTLING_TIME);
+
+    light.maxLatency = Duration.ZERO;
+    List<Double> rates = measureRates(loads);
+    System.out.println(
+        "DBG "
+            + producerCount
+            + " "
+            + delayMillis
+            + " "
+            + capacity
+            + " "
+            + light.maxLatency
+            + " "
+            + rates.stream().mapToDouble(x -> x).summaryStatistics());
+    double fairRate = capacity / producerCount;
+    assertThat(rates).allSatisfy(rate -> assertThat(rate / fairRate).isBetween(0.7, 1.3));
+    assertThat(rates.stream().mapToDouble(rate -> rate).sum()).isGreaterThan(0.95 * capacity);
+    assertThat(light.maxLatency).as("latency of a light load").isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void oneBackloggedProducerGetsWhatManyLightOnesLeave() {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    IntStream.range(0, 50).forEach(_ -> addLoad(/* delayMillis= */ 0, 0.01 * capacity));
+    Load load = addLoad(/* delayMillis= */ 50, 2 * capacity);
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(load.measureRate(MEASURED_TIME)).isGreaterThan(0.45 * capacity);
+  }
+
+  @Test
+  void burstOfANewProducerDoesNotQueueAheadOfOtherClients() {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    Load light = addLoad(/* delayMillis= */ 0, 0.1 * capacity);
+    Load burst = addLoad(/* delayMillis= */ 0, 0);
+
+    burst.submitEvents(10_000);
+    waitUntil("the burst is processed", () -> burst.getPendingCount() == 0);
+
+    assertThat(light.maxLatency).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void largeInputsStayBelowTheLimitOfTheQueue() {
+    startCluster(new SimulatedWorkerScheduler.Costs(SLOW_RUN_NANOS, 0));
+    String event = "x".repeat(100_000);
+    List<Load> loads =
+        IntStream.range(0, 4)
+            .mapToObj(index -> new Load("large" + index, () -> createSubmission(event)))
+            .toList();
+    loads.forEach(load -> load.maxPendingCount = 100);
+    loads.forEach(load -> load.eventsPerSecond = 1000);
+    runFor(Duration.ofSeconds(1));
+    long refusalCount = countRefusals();
+
+    assertThat(measureRates(loads)).allMatch(rate -> rate > 150);
+    assertThat(countRefusals()).isEqualTo(refusalCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 150})
+  void healthyLoadAndItsBurstsTakeOneRoundTrip(int delayMillis) {
+    startCluster(new SimulatedWorkerScheduler.Costs(FAST_RUN_NANOS, 0));
+    Load load = addLoad(delayMillis, /* eventsPerSecond= */ 100);
+    runFor(Duration.ofSeconds(3));
+    load.eventsPerSecond = 0;
+    runFor(Duration.ofSeconds(3));
+    load.maxLatency = Duration.ZERO;
+
+    load.submitEvents(2000);
+    runFor(Duration.ofSeconds(3));
+    System.out.println("DBG burst " + delayMillis + " " + load.maxLatency);
+    assertThat(load.getPendingCount()).isZero();
+    assertThat(load.maxLatency).isLessThan(Duration.ofMillis(2L * delayMillis + 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 150})
+  void oneProducerUsesTheCapacityOnAnyRoundTrip(int delayMillis) {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    Load load = addLoad(delayMillis, 2 * capacity);
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(load.measureRate(MEASURED_TIME)).isGreaterThan(0.95 * capacity);
+  }
+
+  @Test
+  void singleEventsBeyondTheirPartAreRefusedAndLeaveAProducerItsPart() {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    SingleEventLoad singleEvents = new SingleEventLoad(2 * capacity);
+    Load load = addLoad(/* delayMillis= */ 0, 2 * capacity);
+    runFor(SETTLING_TIME);
+    singleEvents.maxLatencyNanos = 0;
+
+    double rate = load.measureRate(Duration.ofSeconds(10));
+    System.out.println("DBG single " + rate / capacity + " " + singleEvents.maxLatencyNanos);
+    assertThat(rate / capacity).isBetween(0.35, 0.65);
+    assertThat(countRefusals()).isPositive();
+    assertThat(Duration.ofNanos(singleEvents.maxLatencyNanos))
+        .isBetween(Duration.ofNanos(1), Duration.ofSeconds(2));
+  }
+
+  @Test
+  void singleEventsWithinTheirPartAreNotRefusedBesideABackloggedProducer() {
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    addLoad(/* delayMillis= */ 0, 2 * capacity);
+    SingleEventLoad singleEvents = new SingleEventLoad(0.3 * capacity);
+
+    runFor(SETTLING_TIME);
+
+    assertThat(countRefusals()).isZero();
+    assertThat(Duration.ofNanos(singleEvents.maxLatencyNanos))
+        .isBetween(Duration.ofNanos(1), Duration.ofMillis(500));
+  }
+
+  private double startClusterAndMeasureCapacity(long runNanos) {
+    startCluster(new SimulatedWorkerScheduler.Costs(runNanos, 0));
+    return addLoad(/* delayMillis= */ 0, 0).measureCapacity();
+  }
+
+  private Load addLoad(int delayMillis, double eventsPerSecond) {
+    String host = "load" + loadCount++;
+    cluster.getNetwork().setDelay(host, Duration.ofMillis(delayMillis));
+    Load load = new Load(host, () -> createSubmission("work"));
+    load.eventsPerSecond = eventsPerSecond;
+    return load;
+  }
+
+  private Submission createSubmission(String event) {
+    return Submission.of(ITEMS, "key-" + keyIndex++ % 1000, event);
+  }
+
+  private List<Double> measureRates(List<Load> loads) {
+    List<Long> startCounts = loads.stream().map(load -> load.processedCount).toList();
+    runFor(MEASURED_TIME);
+    return IntStream.range(0, loads.size())
+        .mapToObj(
+            index ->
+                (loads.get(index).processedCount - startCounts.get(index))
+                    / convertToSeconds(MEASURED_TIME))
+        .toList();
+  }
+
+  private long countRefusals() {
+    return findLeader().getMetrics().getRefusalCount(ErrorCode.OVERLOADED);
+  }
+
+  /** Submits events with idempotency keys, as the HTTP gateway does, and repeats none. */
+  private final class SingleEventLoad {
+    private final DockslipClient gateway = connectClient(new SimulatedClient(cluster, "gateway"));
+    private final long intervalNanos;
+    private long maxLatencyNanos;
+
+    SingleEventLoad(double eventsPerSecond) {
+      intervalNanos = (long) (1e9 / eventsPerSecond);
+      submitEvent();
+    }
+
+    private void submitEvent() {
+      long startNanos = simulator.getNowNanos();
+      var _ =
+          gateway
+              .submitEvent(
+                  createSubmission("work"), "id-" + startNanos, null, Duration.ofSeconds(10))
+              .thenRun(
+                  () ->
+                      maxLatencyNanos =
+                          Math.max(maxLatencyNanos, simulator.getNowNanos() - startNanos));
+      simulator.schedule(intervalNanos, this::submitEvent);
+    }
+  }
+}
