@@ -41,14 +41,7 @@ final class Bench {
 
   List<BenchReport> run() throws IOException, InterruptedException {
     if (options.clientCores != null) {
-      // Later threads and the mock service inherit the affinity.
-      Tools.runTool(
-          "taskset",
-          "--all-tasks",
-          "--cpu-list",
-          "--pid",
-          options.clientCores,
-          Long.toString(ProcessHandle.current().pid()));
+      Tools.pinCurrentProcess(options.clientCores);
     }
     try (RunDirectory directory = new RunDirectory(options.dataDirectory, "bench-");
         MockProcess services = startServices(directory)) {

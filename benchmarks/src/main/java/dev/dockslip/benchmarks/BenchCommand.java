@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import dev.dockslip.benchmarks.overload.OverloadCommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
+    subcommands = OverloadCommand.class,
     description =
         "Runs the freight workload on three nodes, and verifies every key's state, emits and calls.")
 public final class BenchCommand implements Callable<Integer> {

@@ -58,6 +58,35 @@ class BenchCommandTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "http"})
+  void measuresAndVerifiesAnOverload(String clientInterface) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "overload",
+                "--interface=" + clientInterface,
+                "--handler-micros=1000",
+                "--keys=500",
+                "--clients=2",
+                "--callers=64",
+                "--warm-up=3",
+                "--duration=2",
+                "--max-backlog=2",
+                "--data-directory=" + directory,
+                "--json"));
+    NODE_JVM_OPTIONS.forEach(option -> arguments.add("--server-jvm-option=" + option));
+
+    CommandRun run = CommandRun.execute(new BenchCommand(), arguments.toArray(String[]::new));
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    JsonNode report = run.parseJsonLines().getFirst();
+    assertThat(report.get("verified").asBoolean()).isTrue();
+    assertThat(report.get("failed_ping_count").asInt()).isZero();
+    assertThat(report.get("capacity_events_per_second").asInt()).isPositive();
+    assertThat(directory).isEmptyDirectory();
+  }
+
   @Test
   void runWhoseCallsWentElsewhereFailsWithoutFiguresAndIsNotRepeated() throws IOException {
     try (MockServer otherServices = MockServer.start(0, directory.resolve("other"), 1, Map.of());

@@ -46,17 +46,7 @@ class CreditTest extends LoadScenario {
 
     light.maxLatency = Duration.ZERO;
     List<Double> rates = measureRates(loads);
-    System.out.println(
-        "DBG "
-            + producerCount
-            + " "
-            + delayMillis
-            + " "
-            + capacity
-            + " "
-            + light.maxLatency
-            + " "
-            + rates.stream().mapToDouble(x -> x).summaryStatistics());
+
     double fairRate = capacity / producerCount;
     assertThat(rates).allSatisfy(rate -> assertThat(rate / fairRate).isBetween(0.7, 1.3));
     assertThat(rates.stream().mapToDouble(rate -> rate).sum()).isGreaterThan(0.95 * capacity);
@@ -114,7 +104,7 @@ class CreditTest extends LoadScenario {
 
     load.submitEvents(2000);
     runFor(Duration.ofSeconds(3));
-    System.out.println("DBG burst " + delayMillis + " " + load.maxLatency);
+
     assertThat(load.getPendingCount()).isZero();
     assertThat(load.maxLatency).isLessThan(Duration.ofMillis(2L * delayMillis + 100));
   }
@@ -138,7 +128,7 @@ class CreditTest extends LoadScenario {
     singleEvents.maxLatencyNanos = 0;
 
     double rate = load.measureRate(Duration.ofSeconds(10));
-    System.out.println("DBG single " + rate / capacity + " " + singleEvents.maxLatencyNanos);
+
     assertThat(rate / capacity).isBetween(0.35, 0.65);
     assertThat(countRefusals()).isPositive();
     assertThat(Duration.ofNanos(singleEvents.maxLatencyNanos))

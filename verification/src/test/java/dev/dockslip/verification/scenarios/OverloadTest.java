@@ -49,17 +49,7 @@ class OverloadTest extends LoadScenario {
     long overloadBacklogBytes = readPartitionStatus().backlogBytes();
     load.eventsPerSecond = FINAL_FACTOR * capacity;
     double drainRate = load.measureRate(OVERLOAD_DURATION.multipliedBy(2));
-    System.out.println(
-        "DBG "
-            + workload
-            + " "
-            + capacity
-            + " "
-            + overloadRate / capacity
-            + " "
-            + drainRate / capacity
-            + " "
-            + overloadBacklogBytes);
+
     assertThat(drainRate / capacity).as("throughput of the drain").isGreaterThan(MIN_EFFICIENCY);
     assertThat(overloadRate / capacity).as("goodput of the overload").isGreaterThan(MIN_EFFICIENCY);
     assertThat(overloadBacklogBytes).as("bytes of the partition's backlog").isLessThan(64 << 10);
