@@ -1,7 +1,9 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -9,7 +11,6 @@ import java.util.OptionalLong;
 /**
  * What a producer instance knows once it is open.
  *
- * @param sendsInstanceId whether the nodes can check the instance of each batch
  * @param resumePosition every partition has consumed its inputs up to here
  * @param partitionStates by partition, what earlier instances left; empty for an anonymous producer
  */
@@ -18,7 +19,6 @@ record ProducerIdentity(
     boolean anonymous,
     long epoch,
     long instanceId,
-    boolean sendsInstanceId,
     long resumePosition,
     Map<Integer, ProducerState> partitionStates) {
   /**
@@ -37,20 +37,9 @@ record ProducerIdentity(
     return position;
   }
 
-  ProducerIdentity withInstanceIdInBatches() {
-    return new ProducerIdentity(
-        name,
-        anonymous,
-        epoch,
-        instanceId,
-        /* sendsInstanceId= */ true,
-        resumePosition,
-        partitionStates);
-  }
-
   /** Returns {@link Request.Produce#instanceId}. */
   long getBatchInstanceId() {
-    return sendsInstanceId ? instanceId : 0;
+    return anonymous ? 0 : instanceId;
   }
 
   Request.OpenProducer createOpenRequest(int partition) {
@@ -76,8 +65,22 @@ record ProducerIdentity(
     return Math.max(resumePosition, state == null ? 0 : state.settledPosition());
   }
 
-  boolean hasRecoveredPartition() {
-    return partitionStates.values().stream().anyMatch(state -> state.firstEpoch() != 0);
+  InheritedPositions getInheritedPositions(int partition) {
+    ProducerState state = partitionStates.get(partition);
+    return state == null
+        ? InheritedPositions.NONE
+        : new InheritedPositions(
+            Math.max(resumePosition, getConsumedPosition(state)),
+            getSettledPosition(partition),
+            state.lastRefusedPosition());
+  }
+
+  /** Returns the latest token that any partition has. */
+  PositionToken getInheritedToken() {
+    return partitionStates.values().stream()
+        .map(ProducerState::token)
+        .max(Comparator.comparingLong(PositionToken::version))
+        .orElse(PositionToken.NONE);
   }
 
   boolean isFirstSinceRecovery() {

@@ -2,6 +2,7 @@ package dev.dockslip.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -28,7 +29,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   private final Router router;
   private final ProducerSettings settings;
-  private volatile ProducerIdentity identity;
+  private final ProducerIdentity identity;
   private final ProducerBuffer buffer;
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
@@ -39,6 +40,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** The highest settled position that the cluster is known to have. */
   private long storedPosition;
 
+  private PositionToken token;
+  private boolean hasLoggedUsedPosition;
   private long lastBroadcastTimeNanos;
   private boolean closing;
   private @Nullable DockslipException failure;
@@ -54,6 +57,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     this.buffer = buffer;
     settledPosition = identity.resumePosition();
     storedPosition = settledPosition;
+    token = identity.getInheritedToken();
     lastBroadcastTimeNanos = router.getLoop().getNanoTime();
   }
 
@@ -92,6 +96,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     return settledPosition;
   }
 
+  PositionToken getToken() {
+    return token;
+  }
+
   /**
    * Returns a batch without inputs that stores the settled position on {@code partition}, which
    * refuses it if it has not accepted {@code previousPosition}.
@@ -106,7 +114,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
         /* answeredPosition= */ 0,
         /* allowsRefusedInputs= */ false,
         List.of(),
-        identity.getBatchInstanceId());
+        identity.getBatchInstanceId(),
+        token);
   }
 
   /** A resume position covers every earlier event of its source, so none may be left out. */
@@ -116,6 +125,17 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   /** Has the first flush that covers {@code position} report its refusal. */
   void recordRefusal(long position, Outcome outcome) {
+    // A correct resend has this status too, so it must not fail a flush.
+    if (outcome.status() == Outcome.Status.POSITION_USED) {
+      if (!hasLoggedUsedPosition) {
+        hasLoggedUsedPosition = true;
+        LOGGER.warn(
+            "Producer '{}' resends position {}, whose checksum is not kept; such inputs are not applied",
+            identity.name(),
+            position);
+      }
+      return;
+    }
     RefusedInputs refusals =
         flushes.stream()
             .filter(flush -> flush.position() >= position)
@@ -125,7 +145,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     if (refusals.isEmpty()) {
       LOGGER.warn("Inputs of producer '{}' are not applied: {}", identity.name(), outcome.error());
     }
-    refusals.addInput(position, outcome.error());
+    refusals.addInput(position, outcome);
   }
 
   void awaitSettled(long position, CompletableFuture<Void> result) {
@@ -137,11 +157,16 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
-  void storeSettledPosition(CompletableFuture<Void> result) {
+  /** Stores the settled position, and replaces the token unless {@code tokenValue} is null. */
+  void storeSettledPosition(byte @Nullable [] tokenValue, CompletableFuture<Void> result) {
     // A source may start at any position, so a recovery must not lower its first one to 0.
     boolean isFirstPosition = storedPosition == 0 && settledPosition > 0;
+    boolean isFirstToken = tokenValue != null && token.version() == 0;
+    if (tokenValue != null) {
+      token = new PositionToken(token.version() + 1, tokenValue);
+    }
     sendSettledPosition(
-        isFirstPosition || needsAllPartitions(),
+        isFirstPosition || isFirstToken || needsAllPartitions(),
         settings.deliveryTimeout(),
         () -> result.complete(null),
         result::completeExceptionally);
@@ -233,9 +258,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   @Override
   public void onTick(long nowNanos) {
-    if (!identity.anonymous() && !identity.sendsInstanceId() && hasEpochsOfPositions()) {
-      identity = identity.withInstanceIdInBatches();
-    }
+
     for (PartitionSender sender : senders.values()) {
       sender.checkDeadlines(nowNanos);
       if (failure != null) {
@@ -280,7 +303,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       position = Math.min(position, sender.getSettledPosition());
     }
     settledPosition = Math.max(settledPosition, position);
-    while (!flushes.isEmpty() && flushes.element().position() <= settledPosition) {
+    // Resent inputs below the inherited settled position need their outcomes too.
+    while (!flushes.isEmpty() && flushes.element().position() <= position) {
       completeFlush(flushes.remove());
     }
   }
@@ -366,13 +390,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   /** Returns whether storing the settled position on the name's partition alone is not enough. */
   private boolean needsAllPartitions() {
     // A partition ignores a position below its own, which may predate another one's recovery.
-    return settledPosition < identity.getHighestSettledPosition()
-        // At format 2, the next instance cannot tell that another partition's position is recent.
-        || (!hasEpochsOfPositions() && identity.hasRecoveredPartition());
-  }
-
-  private boolean hasEpochsOfPositions() {
-    return router.getPlacement().formatVersion() >= Request.OpenNamedProducer.MIN_FORMAT_VERSION;
+    return settledPosition < identity.getHighestSettledPosition();
   }
 
   /**
@@ -380,7 +398,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
    * resume position is at most what each recovered partition has stored.
    */
   private void broadcastSettledPosition() {
-    if (!identity.anonymous() && (hasEpochsOfPositions() || identity.hasRecoveredPartition())) {
+    if (!identity.anonymous()) {
       senders.values().forEach(PartitionSender::sendSettledPosition);
     }
   }

@@ -28,7 +28,7 @@ final class OverloadRun implements AutoCloseable {
   private static final double FINAL_FACTOR = 0.5;
 
   /** The capacity is the best rate with this many seconds of work pending. */
-  private static final List<Double> CAPACITY_WINDOW_SECONDS = List.of(0.1, 0.4);
+  private static final List<Double> CAPACITY_WINDOW_SECONDS = List.of(1.0, 0.3, 0.1);
 
   private static final int MIN_WINDOW_COUNT = 64;
   private static final double UNLIMITED_RATE = 1e9;
@@ -43,7 +43,7 @@ final class OverloadRun implements AutoCloseable {
   private final NodeCounters.Reader counters;
   private final DockslipClient client;
   private final List<Generator> generators = new ArrayList<>();
-  private double lastRate;
+  private double maxRate;
   private long maxBacklogBytes;
 
   OverloadRun(
@@ -145,7 +145,7 @@ final class OverloadRun implements AutoCloseable {
         () ->
             setLoad(
                 UNLIMITED_RATE,
-                Math.max(MIN_WINDOW_COUNT * generators.size(), lastRate * windowSeconds)));
+                Math.max(MIN_WINDOW_COUNT * generators.size(), maxRate * windowSeconds)));
   }
 
   /** Measures until a tenth of the backlog is left, from when some partitions are idle. */
@@ -183,12 +183,13 @@ final class OverloadRun implements AutoCloseable {
   private double sampleRate(String phase) throws IOException, InterruptedException {
     Thread.sleep(Duration.ofSeconds(1));
     NodeCounters sample = counters.readCounters();
-    lastRate = sample.eventsPerSecond();
+    double rate = sample.eventsPerSecond();
+    maxRate = Math.max(maxRate, rate);
     maxBacklogBytes = Math.max(maxBacklogBytes, sample.backlogBytes());
     progress.printf(
         "%s: %.0f events/s, %d pending, %d bytes of backlog in the partitions%n",
-        phase, lastRate, countPendingEvents(), sample.backlogBytes());
-    return lastRate;
+        phase, rate, countPendingEvents(), sample.backlogBytes());
+    return rate;
   }
 
   private void setLoad(double eventsPerSecond, double maxPendingCount) {

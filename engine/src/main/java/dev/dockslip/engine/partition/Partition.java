@@ -59,6 +59,9 @@ public final class Partition implements ReplicaListener {
   /** Set by the leader. */
   volatile boolean areCallsSuspended;
 
+  /** As of the last tick in which this replica led. */
+  volatile Response.ArchiveStatus archiveStatus = Response.ArchiveStatus.DISABLED;
+
   /** That of the current leadership, if there is one. */
   volatile @Nullable CallDrain callDrain;
 
@@ -137,7 +140,7 @@ public final class Partition implements ReplicaListener {
             "the request queue of partition %d is full at %d bytes"
                 .formatted(id, requestMemory.getUsedBytes()),
             0,
-            RETRY_AFTER_MILLIS));
+            Response.Failure.QUEUE_RETRY_MILLIS));
   }
 
   /** Passes on node {@code nodeId}'s answer to a batch of this partition's messages. */
@@ -147,7 +150,7 @@ public final class Partition implements ReplicaListener {
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
-    this.shortage = shortage;
+    this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
     loadSampler.tick(nowNanos);
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     detectPause(nowNanos);
@@ -290,6 +293,11 @@ public final class Partition implements ReplicaListener {
   public void onClockUpdated(ClockBounds bounds) {
     clockBounds = bounds;
     areClockBoundsCurrent = true;
+  }
+
+  @Override
+  public void onArchiveStatus(Response.ArchiveStatus status) {
+    archiveStatus = status;
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
 import dev.dockslip.engine.replication.PeerMessage.Pong;
 import dev.dockslip.engine.replication.PeerMessage.Progress;
 import dev.dockslip.engine.replication.PeerMessage.Raft;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.raft.Message;
 import java.util.LinkedHashMap;
@@ -146,6 +145,12 @@ final class InboundLink implements PeerConnections.Handler {
       case PeerMessage.Relayed relayed -> handleRelayed(relayed);
       case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
       case PeerMessage.RoundTrip roundTrip -> reportedRoundTripNanos = roundTrip.nanos();
+      case PeerMessage.Archived notice -> {
+        PartitionReplica replica = host.findSharedReplica(notice.partition(), peerId);
+        if (replica != null) {
+          replica.getArchiver().handleNotice(notice);
+        }
+      }
       case Ping ping -> handlePing(ping);
       default -> throw message.createUnexpectedError();
     }
@@ -232,10 +237,7 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void handleProgress(DiskPosition position) {
-    if (!host.isReplicationPeer(peerId)
-        && host.placement.formatVersion() < FormatVersions.RECOVERY_LISTS) {
-      return;
-    }
+
     peerPosition = position;
     // A new boot is saved before any response to its recovery requests, which wait for the fsync.
     // Otherwise a crash here could restore evidence of a rollback that the peer has recovered from.

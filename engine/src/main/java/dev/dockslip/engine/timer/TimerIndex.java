@@ -133,6 +133,8 @@ public final class TimerIndex {
 
   /** Returns for how long the oldest timer has been due without a committed invocation, or 0. */
   public long getLagMillis() {
+    // Until it has read a page, the cursor knows only a lower bound from before the outage.
+    overdueCursor.hasHintUpTo(Long.MAX_VALUE);
     return Math.max(
         0, journal.getHeader().time - Math.min(getFirstHintTime(), blockedTimers.getFirstTime()));
   }

@@ -88,9 +88,6 @@ final class FakeLogStore implements LogStore {
   }
 
   @Override
-  public void raiseFormatVersion() {}
-
-  @Override
   public void markIntact() {
     write(contents -> contents.condition = Condition.INTACT);
   }
@@ -193,6 +190,11 @@ final class FakeLogStore implements LogStore {
     @Override
     public long getTerm(long index) {
       return entries.get(index).term();
+    }
+
+    @Override
+    public long sumEntryBytes(long afterIndex, long lastIndex) {
+      return Entry.sumSizes(List.copyOf(entries.subMap(afterIndex + 1, lastIndex + 1).values()));
     }
 
     @Override

@@ -14,16 +14,12 @@ import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
-import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers and timeouts of a partition that has a backlog. */
 class TimerOrderTest {
@@ -50,7 +46,7 @@ class TimerOrderTest {
   void queuedInputOfAnotherKeyDoesNotLetARedriveOvertakeATimer() {
     redriveAfterDueTime("other");
 
-    assertThat(triggers).containsExactly("fail", "arm", "timer", "fail");
+    assertThat(triggers).containsExactly("fail", "arm", "incomplete timer", "fail");
   }
 
   @Test
@@ -67,6 +63,18 @@ class TimerOrderTest {
     processEvent("driver", "cancel");
 
     assertThat(triggers).containsExactly("arm", "incomplete timer", "cancel");
+  }
+
+  @Test
+  void outageWithoutTimersCausesNoTimerLag() {
+    processEvent("driver", "work");
+    fixture.nowNanos += Duration.ofMinutes(1).toNanos();
+    leader = fixture.createSuccessor(new Handler());
+
+    fixture.handleRequest(leader, new Request.GetPartitionStatus(0));
+    fixture.runUntilIdle(leader);
+
+    assertThat(((Response.PartitionStatus) fixture.responses.getLast()).timerLagMillis()).isZero();
   }
 
   @Test

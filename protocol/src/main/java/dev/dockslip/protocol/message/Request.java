@@ -34,31 +34,18 @@ public sealed interface Request extends Message {
   record WatchPreviews(String output, String key, boolean enabled) implements Request {}
 
   /** Answered at once by {@link Response.NodeStatus}. */
-  record GetNodeStatus() implements Request {
-    /**
-     * Ends the message of {@code FORBIDDEN}, since a client of any role needs to know the format.
-     */
-    public static final String FORMAT_3_SUFFIX = "; the node supports format 3";
-  }
+  record GetNodeStatus() implements Request {}
 
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
-   * Response.Done}, and any other node with {@code NOT_LEADER}.
-   */
-  record SetMemberState(int nodeId, Placement.MemberState state) implements Request {}
-
-  /**
-   * Replaces {@link SetMemberState} from cluster format 3 on, so that a delayed attempt cannot undo
-   * a later command. Answered by {@link Response.CommandResult}, with the placement's version.
+   * Response.CommandResult}, which has the placement's version, and any other node with {@code
+   * NOT_LEADER}.
    *
    * @param placementVersion the request is refused if another command may have set the node's state
    *     after this version
    */
   record ChangeMemberState(int nodeId, Placement.MemberState state, long placementVersion)
-      implements Request {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      implements Request {}
 
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {
@@ -101,6 +88,7 @@ public sealed interface Request extends Message {
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
    * @param retainsReplies whether settled outcomes are kept for at least 10 minutes
+   * @param comparesJson whether the checksums of this instance's inputs ignore JSON formatting
    */
   record OpenNamedProducer(
       int partition,
@@ -108,11 +96,9 @@ public sealed interface Request extends Message {
       long epoch,
       long previousEpoch,
       long instanceId,
-      boolean retainsReplies)
-      implements ToPartition {
-    /** The first cluster format whose nodes decode this request. */
-    public static final int MIN_FORMAT_VERSION = 3;
-  }
+      boolean retainsReplies,
+      boolean comparesJson)
+      implements ToPartition {}
 
   /**
    * Adds a client to those whose input the partition's timers wait for, or removes it. The leader
@@ -148,7 +134,8 @@ public sealed interface Request extends Message {
 
   /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not
-   * applied again, and their current outcome is reported. Answered by {@link Response.Produced}.
+   * applied again. Their current outcome is reported, unless a named producer's checksums do not
+   * show that they held the same events. Answered by {@link Response.Produced}.
    *
    * @param previousPosition the position of the input sent to this partition before the first of
    *     {@code inputs}; the batch is refused unless that one has been accepted
@@ -160,6 +147,7 @@ public sealed interface Request extends Message {
    *     one, instead of the whole batch
    * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
    *     cluster that was founded again repeats epochs, but not this id
+   * @param token replaces the producer's stored token, if its version is higher
    */
   record Produce(
       int partition,
@@ -170,7 +158,8 @@ public sealed interface Request extends Message {
       long answeredPosition,
       boolean allowsRefusedInputs,
       List<Input> inputs,
-      long instanceId)
+      long instanceId,
+      PositionToken token)
       implements ToPartition {
     /** Creates a batch of whichever instance has {@code epoch}. */
     public Produce(
@@ -191,7 +180,8 @@ public sealed interface Request extends Message {
           answeredPosition,
           allowsRefusedInputs,
           inputs,
-          /* instanceId= */ 0);
+          /* instanceId= */ 0,
+          PositionToken.NONE);
     }
 
     /** Creates a batch that is accepted or refused as a whole. */

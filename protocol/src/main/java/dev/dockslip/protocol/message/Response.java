@@ -25,8 +25,16 @@ public sealed interface Response extends Message {
    */
   record Failure(ErrorCode code, String message, int leaderId, long retryAfterMillis)
       implements Response {
+    /** The retry hint of a full request queue. Every other overload has a longer one. */
+    public static final long QUEUE_RETRY_MILLIS = 10;
+
     public Failure(ErrorCode code, String message) {
       this(code, message, 0, 0);
+    }
+
+    /** Returns whether a quota or a shortage stops the input, and not just the work ahead of it. */
+    public boolean stallsInput() {
+      return code == ErrorCode.OVERLOADED && retryAfterMillis > QUEUE_RETRY_MILLIS;
     }
   }
 
@@ -67,6 +75,7 @@ public sealed interface Response extends Message {
    * @param firstEpoch the first epoch opened since the partition's last recovery, or 0 without one.
    *     The partition may have lost inputs that lower epochs reported as settled elsewhere
    * @param lastRefusedPosition the highest position that a full inbox has refused, or 0
+   * @param token the one with the highest version that a {@link Request.Produce} has carried
    */
   record ProducerState(
       boolean isOpen,
@@ -75,7 +84,8 @@ public sealed interface Response extends Message {
       long settledPosition,
       long settledEpoch,
       long firstEpoch,
-      long lastRefusedPosition)
+      long lastRefusedPosition,
+      PositionToken token)
       implements Response {}
 
   /**
@@ -93,7 +103,8 @@ public sealed interface Response extends Message {
    * Request.ReportInputs}.
    *
    * @param queryNanos the node's monotonic clock, which the answer repeats
-   * @param maxStallMillis a producer whose batches have been refused for this long is stalled
+   * @param maxStallMillis a producer is stalled once refusals have {@linkplain Failure#stallsInput
+   *     stopped} it for this long
    * @param keyHashes the {@linkplain BufferedKey#hashKey hashes} of keys whose timers are due
    */
   record InputQuery(int partition, long queryNanos, long maxStallMillis, List<Long> keyHashes)
@@ -234,8 +245,22 @@ public sealed interface Response extends Message {
       long timerLagMillis,
       long callAgeMillis,
       String inputRefusal,
-      List<SubscriptionLag> subscriptions)
+      List<SubscriptionLag> subscriptions,
+      ArchiveStatus archive)
       implements Response {}
+
+  /**
+   * How far a partition's archive is behind.
+   *
+   * @param enabled false if the leader has no archive, and the partition therefore no backup
+   * @param lagMillis the archive has everything that was committed longer ago than this
+   * @param backlogBytes the committed log that the archive lacks
+   * @param problem why uploads fail, or empty
+   */
+  record ArchiveStatus(
+      boolean enabled, long lagMillis, long backlogBytes, long maxBacklogBytes, String problem) {
+    public static final ArchiveStatus DISABLED = new ArchiveStatus(false, 0, 0, Long.MAX_VALUE, "");
+  }
 
   /** The number of emits that a subscription has not acknowledged on a partition. */
   record SubscriptionLag(String output, String subscription, long emitCount) {}

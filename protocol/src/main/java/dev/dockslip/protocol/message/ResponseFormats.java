@@ -62,14 +62,17 @@ final class ResponseFormats {
               150,
               Response.ProducerState.class,
               (response, writer) ->
-                  writer
-                      .writeBoolean(response.isOpen())
-                      .writeVarint(response.epoch())
-                      .writeVarint(response.lastPosition())
-                      .writeVarint(response.settledPosition())
-                      .writeVarint(response.settledEpoch())
-                      .writeVarint(response.firstEpoch())
-                      .writeVarint(response.lastRefusedPosition()),
+                  response
+                      .token()
+                      .writeTo(
+                          writer
+                              .writeBoolean(response.isOpen())
+                              .writeVarint(response.epoch())
+                              .writeVarint(response.lastPosition())
+                              .writeVarint(response.settledPosition())
+                              .writeVarint(response.settledEpoch())
+                              .writeVarint(response.firstEpoch())
+                              .writeVarint(response.lastRefusedPosition())),
               reader ->
                   new Response.ProducerState(
                       reader.readBoolean(),
@@ -78,7 +81,8 @@ final class ResponseFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
-                      reader.readVarint())),
+                      reader.readVarint(),
+                      PositionToken.read(reader))),
           new MessageFormat<>(
               133,
               Response.Produced.class,
@@ -150,7 +154,8 @@ final class ResponseFormats {
                       .writeVarint(response.timerLagMillis())
                       .writeVarint(response.callAgeMillis())
                       .writeString(response.inputRefusal())
-                      .writeList(response.subscriptions(), ResponseFormats::writeLag),
+                      .writeList(response.subscriptions(), ResponseFormats::writeLag)
+                      .writeRaw(encodeArchiveStatus(response.archive())),
               reader ->
                   new Response.PartitionStatus(
                       reader.readVarint(),
@@ -158,7 +163,8 @@ final class ResponseFormats {
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readString(),
-                      reader.readList(ResponseFormats::readLag))),
+                      reader.readList(ResponseFormats::readLag),
+                      readArchiveStatus(reader))),
           new MessageFormat<>(
               139,
               Response.Members.class,
@@ -340,5 +346,24 @@ final class ResponseFormats {
 
   private static Response.Claimed readClaim(ByteReader reader) {
     return new Response.Claimed(reader.readVarint(), reader.readVarint(), reader.readLong());
+  }
+
+  private static byte[] encodeArchiveStatus(Response.ArchiveStatus status) {
+    return new ByteWriter()
+        .writeBoolean(status.enabled())
+        .writeVarint(status.lagMillis())
+        .writeVarint(status.backlogBytes())
+        .writeVarint(status.maxBacklogBytes())
+        .writeString(status.problem())
+        .toByteArray();
+  }
+
+  private static Response.ArchiveStatus readArchiveStatus(ByteReader reader) {
+    return new Response.ArchiveStatus(
+        reader.readBoolean(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readString());
   }
 }

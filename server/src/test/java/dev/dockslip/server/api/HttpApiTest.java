@@ -17,6 +17,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
@@ -277,6 +278,78 @@ class HttpApiTest {
   }
 
   @Test
+  void commandAppliesOnlyToTheStateOfItsEntityTag() {
+    String pause = "/v1/keys/script/conditional/pause";
+    String tag = readEntityTag("POST", pause);
+    assertThat(cluster.readKey("conditional").paused()).isFalse();
+
+    for (String spelling : List.of(tag, "W/" + tag, tag.replace("\"", ""))) {
+      sendWithTag("POST", pause, spelling).expectStatus(200);
+    }
+    assertThat(cluster.readKey("conditional").paused()).isTrue();
+    sendWithTag("POST", "/v1/keys/script/conditional/retry", "*").expectStatus(200);
+
+    sendWithTag("POST", pause, tag).expectProblem(412, "precondition-failed", "not_applied");
+    sendWithTag("POST", "/v1/keys/script/unrelated/pause", tag)
+        .expectProblem(412, "precondition-failed", "not_applied");
+    sendWithTag("POST", pause, tag.substring(0, 12))
+        .expectProblem(400, "invalid-request", "not_applied");
+    assertThat(cluster.readKey("conditional").paused()).isFalse();
+  }
+
+  @Test
+  void delayedBulkDeletionSparesLaterInputsAndDeadLetters() {
+    selectNode().post("/v1/keys/script/spared/pause", "").expectStatus(200);
+    String purge = "/v1/keys/script/spared/inbox/purge";
+    String discard = "/v1/dead-letters/discard";
+    String purgeTag = readEntityTag("POST", purge);
+    String discardTag = readEntityTag("POST", discard + "?error_contains=terminal");
+    Step failure = FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("spared"));
+    selectNode().submitScript("spared?wait_ms=0", "1", failure).expectStatus(202);
+
+    sendWithTag("POST", purge, purgeTag).expectStatus(200);
+    selectNode().post("/v1/keys/script/spared/retry", "").expectStatus(200);
+    waitUntil("the input is a dead letter", () -> !cluster.listDeadLetters("spared").isEmpty());
+    sendWithTag("POST", discard + "?error_contains=terminal", discardTag).expectStatus(200);
+
+    assertThat(cluster.listDeadLetters("spared")).hasSize(1);
+
+    String laterTag = readEntityTag("POST", discard + "?error_contains=terminal");
+    long invocationId = cluster.listDeadLetters("spared").getFirst().invocationId();
+    selectNode()
+        .post("/v1/keys/script/spared/dead-letters/" + invocationId + "/redrive", "")
+        .expectStatus(200);
+    waitUntil("the letter has failed again", () -> !cluster.listDeadLetters("spared").isEmpty());
+    sendWithTag("POST", discard + "?error_contains=terminal", laterTag).expectStatus(200);
+
+    assertThat(cluster.listDeadLetters("spared")).hasSize(1);
+  }
+
+  @Test
+  void delayedDeletionSparesASubscriptionThatWasClaimedSince() {
+    String path = "/v1/outputs/notes/subscriptions/recreated";
+    selectNode().post(path + "/claim", "").expectStatus(200);
+    String tag = readEntityTag("DELETE", path);
+    sendWithTag("DELETE", path, tag).expectStatus(200);
+    String cursor = selectNode().post(path + "/claim", "").expectStatus(200).toString();
+
+    sendWithTag("DELETE", path, tag).expectStatus(412);
+
+    selectNode().post(path + "/fetch", cursor).expectStatus(200);
+    selectNode().send("DELETE", path, "").expectStatus(200);
+  }
+
+  private static String readEntityTag(String method, String path) {
+    ApiClient.Answer answer = selectNode().sendOnce(method, path, "");
+    answer.expectProblem(428, "precondition-required", "not_applied");
+    return answer.headers().firstValue("ETag").orElseThrow();
+  }
+
+  private static ApiClient.Answer sendWithTag(String method, String path, String tag) {
+    return selectNode().sendOnce(method, path, "", "If-Match", tag);
+  }
+
+  @Test
   void operatorSkipsInvocationAndDiscardsItsDeadLetter() {
     selectNode()
         .submitScript(
@@ -425,7 +498,7 @@ class HttpApiTest {
   }
 
   @Test
-  void batchRetriesAreDeduplicatedByPositionWhateverTheirLines() {
+  void batchRetriesAreDeduplicatedWhateverTheirBoundaries() {
     String first = createLine(1, "batch", RECORD.with("1"));
     String second = createLine(5, "batch", RECORD.with("5"));
     JsonNode result =
@@ -443,6 +516,64 @@ class HttpApiTest {
     assertThat(cluster.readHistory("batch")).containsExactly("1", "5", "6");
     assertThat(selectNode().submitBatch("producer=retry").getJson().get("resume_position").asInt())
         .isEqualTo(6);
+  }
+
+  @Test
+  void batchWithAnotherEventAtAUsedPositionAppliesNothing() {
+    String first = createLine(1, "reused", RECORD.with("1"));
+    selectNode()
+        .submitBatch("producer=reused", first, createLine(2, "reused", RECORD.with("2")))
+        .expectStatus(200);
+    String next = createLine(3, "reused", RECORD.with("3"));
+
+    for (String other :
+        List.of(
+            createLine(2, "reused", RECORD.with("other")),
+            createLine(2, "reused-elsewhere", RECORD.with("2")))) {
+      ApiClient.Answer refusal = selectNode().submitBatch("producer=reused", first, other, next);
+      refusal.expectProblem(409, "position-conflict", "not_applied");
+      assertThat(refusal.getJson().get("conflicting_lines").toString()).isEqualTo("[2]");
+    }
+
+    assertThat(cluster.readHistory("reused")).containsExactly("1", "2");
+    selectNode().submitBatch("producer=reused", next).expectStatus(200);
+  }
+
+  @Test
+  void batchWithAnotherEventAboveTheResumePositionIsAConflict() {
+    byte[] event = ApiClient.JSON.writeValueAsBytes(List.of(RECORD.with("first")));
+    // The instance stays open, so that its input is not settled.
+    awaitResult(
+        cluster
+            .client
+            .openProducer(ProducerSettings.named("unsettled"))
+            .submit(Submission.ofBytes("script", "unsettled", event).withPosition(1)));
+
+    ApiClient.Answer refusal =
+        selectNode()
+            .submitBatch("producer=unsettled", createLine(1, "unsettled", RECORD.with("other")));
+
+    assertThat(refusal.expectStatus(409).get("type").asString()).endsWith("position-conflict");
+    selectNode()
+        .submitBatch("producer=unsettled", createLine(1, "unsettled", RECORD.with("first")))
+        .expectStatus(200);
+    assertThat(cluster.readHistory("unsettled")).containsExactly("first");
+  }
+
+  @Test
+  void retriedBatchMayBeReformatted() {
+    String line = createLine(1, "reformatted", RECORD.with("value"));
+    selectNode().submitBatch("producer=reformatted", line).expectStatus(200);
+
+    JsonNode result =
+        selectNode()
+            .submitBatch(
+                "producer=reformatted", line.replace(":", " : ").replace("value", "v\\u0061lue"))
+            .expectStatus(200);
+
+    assertThat(result.get("outcome").asString()).isEqualTo("accepted");
+    assertThat(result.get("duplicate_count").asInt()).isEqualTo(1);
+    assertThat(cluster.readHistory("reformatted")).containsExactly("value");
   }
 
   @Test

@@ -1,36 +1,36 @@
 package dev.dockslip.verification.scenarios;
 
-import java.util.stream.Stream;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
-import java.time.temporal.ChronoUnit;
-import dev.dockslip.client.DockslipClient;
-import dev.dockslip.client.Submission;
-import dev.dockslip.api.FiredTimer;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.engine.limit.EngineLimits;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Timers and calls of a partition whose producer has over 10 s of input in its buffer. */
 class BufferedInputTest extends SimulatedScenario {
   private static final Duration MAX_LATENESS = Duration.ofSeconds(5);
+
+  /** Without a producer to wait for. The simulated worker delays a run by up to 200 ms. */
+  private static final Duration MAX_IDLE_LATENESS = Duration.ofMillis(300);
+
   private static final int EMIT_BYTES = 256 << 10;
 
   private final Map<String, Duration> latenessByKey = new HashMap<>();
@@ -136,7 +136,7 @@ class BufferedInputTest extends SimulatedScenario {
     armTimers("timely");
     Producer otherProducer = openProducer(ProducerSettings.anonymous());
     awaitResult(client.getAdmin().pauseKey("item", "timely"));
-    submitBacklog();
+    submitWork(60_000);
     Instant submitTime = getTrueTime();
     CompletableFuture<Outcome> outcome = submitEvent("timely", "cancel");
     runUntilDueTime(Duration.ofMillis(30));
@@ -188,14 +188,20 @@ class BufferedInputTest extends SimulatedScenario {
     startCluster();
     dueTime = getTrueTime().plusSeconds(10);
     processEvents(keys, "arm");
-    allKeys.stream().map(key -> client.getAdmin().pauseKey("item", key)).toList().forEach(this::awaitResult);
+    allKeys.stream()
+        .map(key -> client.getAdmin().pauseKey("item", key))
+        .toList()
+        .forEach(this::awaitResult);
     for (int index = 0; index < 10; index++) {
       for (String key : index < 3 ? allKeys : otherKeys) {
         var _ = submitEvent(key, "work");
       }
     }
     runUntilDueTime(Duration.ofSeconds(1));
-    allKeys.stream().map(key -> client.getAdmin().retryKey("item", key)).toList().forEach(this::awaitResult);
+    allKeys.stream()
+        .map(key -> client.getAdmin().retryKey("item", key))
+        .toList()
+        .forEach(this::awaitResult);
     waitUntil("a timer fires", () -> !latenessByKey.isEmpty());
 
     failOver();
@@ -305,7 +311,7 @@ class BufferedInputTest extends SimulatedScenario {
     awaitResult(closedProducer.closeAsync());
 
     setTimers("other4999");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertCompleteFirings("other4999");
   }
@@ -318,7 +324,7 @@ class BufferedInputTest extends SimulatedScenario {
 
     otherClient.close();
     setTimers("idle");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertCompleteFirings("idle");
   }
@@ -332,14 +338,14 @@ class BufferedInputTest extends SimulatedScenario {
     runFor(nodeSettings.timerGracePeriod());
 
     setTimers("first");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertThat(firingsByKey.remove("first").hasCompleteInputs()).isFalse();
 
     runFor(Duration.ofMinutes(1));
     failOver();
     runFor(MAX_LATENESS);
     setTimers("second");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertCompleteFirings("second");
   }
 
@@ -358,7 +364,7 @@ class BufferedInputTest extends SimulatedScenario {
     awaitResult(small.flushAsync());
     runFor(MAX_LATENESS);
     setTimers("second");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertCompleteFirings("second");
   }
 
@@ -376,7 +382,7 @@ class BufferedInputTest extends SimulatedScenario {
     Instant submitTime = getTrueTime();
 
     var outcome = client.submitEvent(Submission.of(ITEMS, "timely", "cancel"), "id", Duration.ZERO);
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
 
     assertThat(outcome).isCompletedExceptionally();
     assertThat(firingsByKey.get("timely").inputWatermark()).isBeforeOrEqualTo(submitTime);
@@ -396,7 +402,7 @@ class BufferedInputTest extends SimulatedScenario {
     setTimers("second");
     runFor(MAX_LATENESS);
     setTimers("third");
-    runUntilDueTime(Duration.ofMillis(100));
+    runUntilDueTime(MAX_IDLE_LATENESS);
     assertThat(firingsByKey.get("third").hasCompleteInputs()).isTrue();
   }
 

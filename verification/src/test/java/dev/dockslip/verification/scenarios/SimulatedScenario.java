@@ -22,9 +22,9 @@ import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
-import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production nodes and a production client in virtual time. A test sets the fields that it needs,
@@ -71,6 +72,7 @@ abstract class SimulatedScenario {
   ServicePolicy paymentPolicy = ServicePolicy.DEFAULT;
   ServicePolicy textPolicy = ServicePolicy.DEFAULT;
   boolean startsConsumer = true;
+  @Nullable SimulatedArchive archive;
 
   /** The handler's code. Replacing it while the cluster runs models a deployment. */
   BiConsumer<Context, String> eventHandler = SimulatedScenario::countAndEmit;
@@ -114,20 +116,6 @@ abstract class SimulatedScenario {
   /** Runs before the nodes have exchanged a message. */
   void configureNodes() {}
 
-  /** Starts two upgraded nodes, whose cluster keeps format 2 because the third is down. */
-  void startClusterWithUnfinishedUpgrade() {
-    startCluster(() -> restartWithFormat(FormatVersions.MIN, cluster.getNodes()));
-    restartWithFormat(FormatVersions.MAX, cluster.getNodes().subList(0, 2));
-    runFor(Duration.ofSeconds(10));
-    assertThat(cluster.findNewestPlacement().formatVersion()).isEqualTo(FormatVersions.MIN);
-  }
-
-  void restartWithFormat(int maxFormatVersion, List<SimulatedNode> startedNodes) {
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    startedNodes.forEach(node -> node.setMaxFormatVersion(maxFormatVersion));
-    startedNodes.forEach(SimulatedNode::start);
-  }
-
   void startCluster() {
     startCluster(this::configureNodes);
   }
@@ -143,7 +131,8 @@ abstract class SimulatedScenario {
             simulator,
             createConfiguration().withJoiningNodes(joiningNodeCount).withNodeSettings(nodeSettings),
             application.build(),
-            services);
+            services,
+            archive);
     nodeConfigurer.run();
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
@@ -273,11 +262,6 @@ abstract class SimulatedScenario {
   void waitUntilReady() {
     waitUntil(
         "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
-  }
-
-  void waitUntilNewestFormat() {
-    waitUntil(
-        "the format is raised", () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
   }
 
   <T> T awaitResult(CompletableFuture<T> future) {

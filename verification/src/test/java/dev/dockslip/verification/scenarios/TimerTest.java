@@ -1,12 +1,10 @@
 package dev.dockslip.verification.scenarios;
 
-import dev.dockslip.client.Submission;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -15,8 +13,10 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -45,8 +45,8 @@ class TimerTest extends SimulatedScenario {
         (context, timer) -> {
           latenessByKey.put(context.key(), Duration.between(timer.dueTime(), getTrueTime()));
           if (!timer.hasCompleteInputs()) {
-incompleteKeys.add(context.key());
-}
+            incompleteKeys.add(context.key());
+          }
           context.emit(LOG, "fired");
         };
   }
@@ -497,7 +497,9 @@ incompleteKeys.add(context.key());
   }
 
   private void restoreLinksAndAwait(CompletableFuture<Outcome> outcome) {
-    cluster.getNodes().forEach(node -> cluster.getNetwork().unblockLink(CLIENT_HOST, node.getHost()));
+    cluster
+        .getNodes()
+        .forEach(node -> cluster.getNetwork().unblockLink(CLIENT_HOST, node.getHost()));
     awaitProcessed(List.of(outcome));
   }
 

@@ -33,6 +33,8 @@ public final class SimulatedDisk {
   private long operationsUntilCrash = Long.MAX_VALUE;
   private boolean shouldFailSync;
   private long writtenDataBytes;
+  private long syncCount;
+  private long writtenBytes;
 
   /** Creates an empty directory. */
   public SimulatedDisk(long seed) {
@@ -100,6 +102,15 @@ public final class SimulatedDisk {
   /** Returns the total length of the files. */
   public long getUsedBytes() {
     return files.values().stream().mapToLong(file -> file.getBytes().length).sum();
+  }
+
+  /** Returns the fsyncs of files and of the directory so far. */
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   /** Returns the names of the files, sorted. */
@@ -230,6 +241,7 @@ public final class SimulatedDisk {
     @Override
     public void syncDirectory() throws IOException {
       beginOperation();
+      syncCount++;
       persistDirectory();
     }
 
@@ -293,6 +305,7 @@ public final class SimulatedDisk {
       }
       byte[] bytes = new byte[source.remaining()];
       source.get(bytes);
+      writtenBytes += bytes.length;
       file.write(Math.toIntExact(offset), bytes);
       for (byte value : bytes) {
         writtenDataBytes += value == 0 ? 0 : 1;
@@ -308,6 +321,7 @@ public final class SimulatedDisk {
         file.resolveUnsyncedWrites(random);
         throw new IOException("Input/output error");
       }
+      syncCount++;
       file.sync();
     }
 
