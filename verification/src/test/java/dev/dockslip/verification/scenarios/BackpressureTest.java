@@ -34,7 +34,9 @@ class BackpressureTest extends SimulatedScenario {
     startCluster();
 
     List<String> events = createNames("x".repeat(1_000), 70);
-    awaitProcessed(events.stream().map(event -> submitEvent("key", event)).toList());
+    // The first answer brings the credit with which the others pass the quota in one batch.
+    processEvent("key", events.getFirst());
+    awaitProcessed(events.stream().skip(1).map(event -> submitEvent("key", event)).toList());
 
     connectToLeader()
         .assertRefused(

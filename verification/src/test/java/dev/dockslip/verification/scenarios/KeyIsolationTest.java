@@ -85,6 +85,7 @@ class KeyIsolationTest extends SimulatedScenario {
   void noInputOvertakesARefusedOneBeforeItsProducerKnowsOfTheRefusal() {
     limitBacklog(QUOTA_BYTES);
     startCluster();
+    processEvent("other", "brings the credit for 200 inputs");
     pauseHub();
     cluster.getNetwork().blockLink(findLeader().getHost(), CLIENT_HOST);
     var outcomes = submitToHub(createNames(PADDING, 200));
