@@ -36,6 +36,9 @@ public sealed interface Request extends Message {
   /** Answered at once by {@link Response.NodeStatus}. */
   record GetNodeStatus() implements Request {}
 
+  /** Answered at once by {@link Response.Services}. */
+  record GetServices() implements Request {}
+
   /**
    * Drains, reactivates or removes a node. The leader of the control group answers with {@link
    * Response.CommandResult}, which has the placement's version, and any other node with {@code
@@ -82,8 +85,7 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
-   * Replaces {@link OpenProducer} for a named producer, from cluster format 3 on. Answered by
-   * {@link Response.ProducerState}.
+   * Replaces {@link OpenProducer} for a named producer. Answered by {@link Response.ProducerState}.
    *
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
@@ -360,7 +362,7 @@ public sealed interface Request extends Message {
 
   /**
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
-   * {@code lastPosition}. Answered by {@link Response.FailedInputs}, from cluster format 3 on.
+   * {@code lastPosition}. Answered by {@link Response.FailedInputs}.
    *
    * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
    *     inputs that still wait. Their first page is small, and may be empty
