@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of one run. Percentages are of the capacity.
  *
+ * @param finalCapacityPercent the capacity after the drain, which shows a drift of the data or host
  * @param drainPercent null if the backlog drained too quickly for a measurement
  * @param slowestClientPercent that client's rate during the overload, relative to the mean
  */
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 record OverloadReport(
     boolean verified,
     long capacityEventsPerSecond,
+    double finalCapacityPercent,
     double goodputPercent,
     long failedPingCount,
     long timelyPingCount,
@@ -30,7 +32,7 @@ record OverloadReport(
     return String.format(
         Locale.ROOT,
         """
-        Capacity                                  %d events/s
+        Capacity                                  %d events/s, and %.1f%% of that at the end
         Goodput during the overload               %.1f%%
         Timely pings that failed to cancel        %d of %d
         Latest timer of an idle key               %d ms
@@ -42,6 +44,7 @@ record OverloadReport(
         Seed                                      %d
         Verified                                  %s""",
         capacityEventsPerSecond,
+        finalCapacityPercent,
         goodputPercent,
         failedPingCount,
         timelyPingCount,

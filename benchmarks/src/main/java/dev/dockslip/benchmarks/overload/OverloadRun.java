@@ -81,6 +81,7 @@ final class OverloadRun implements AutoCloseable {
         batch -> batch.emits().forEach(probes::recordFiring));
     generators.forEach(Generator::start);
     counters.readCounters();
+    measureClosedLoopRate("warm-up", options.warmUpSeconds, CAPACITY_WINDOW_SECONDS.getFirst());
     double capacity = measureCapacity();
 
     probes.start(
@@ -96,16 +97,19 @@ final class OverloadRun implements AutoCloseable {
     setLoad(FINAL_FACTOR * capacity, options.maxBacklogSeconds * capacity);
     Double drainRate = measureDrainRate(capacity);
 
+    probes.stop();
+    double finalCapacity = measureCapacity();
+
     for (Generator generator : generators) {
       generator.stop();
     }
-    probes.stop();
     waitUntil("every event has an outcome", () -> countPendingEvents() == 0);
     waitUntil("every key has the sum of its events", this::areSumsCorrect);
     waitUntil("every timer has fired, and every call has one id", probes::isComplete);
     return new OverloadReport(
         violations.getCount() == 0,
         Math.round(capacity),
+        computePercent(finalCapacity, capacity),
         computePercent(goodput, capacity),
         probes.countFailedPings(),
         probes.countTimelyPings(),
@@ -127,7 +131,6 @@ final class OverloadRun implements AutoCloseable {
   }
 
   private double measureCapacity() throws IOException, InterruptedException {
-    measureClosedLoopRate("warm-up", options.warmUpSeconds, CAPACITY_WINDOW_SECONDS.getFirst());
     double capacity = 0;
     for (double windowSeconds : CAPACITY_WINDOW_SECONDS) {
       int durationSeconds = Math.ceilDiv(options.durationSeconds, 12);
