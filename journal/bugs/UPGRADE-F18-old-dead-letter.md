@@ -1,4 +1,4 @@
-# UPGRADE-F18: a dead letter of format 2 reuses a call id after a restore (open)
+# UPGRADE-F18: a dead letter of format 2 reuses a call id after a restore
 
 - **Found by** the independent upgrade tester. On `3f50a6f`, a handler ran `callAsync` and `call`, and became a dead letter. After the upgrade it was redriven, restored from a backup, and redriven on different state. The service got two requests under one id.
 - **Cause:** an invocation keeps the form of ids that its first journaled call has, and the ids of format 2 do not depend on the request. This is a remainder of CORE-F3, which its journal file named but no user document did.
@@ -8,4 +8,4 @@
 
   A repeated effect is worse than the original bug, which also needs a different state at the second redrive.
 - **Wider trigger:** in the simulator, an open invocation of format 2 also reuses an id, if its `call` ends differently after the restore. New ids would repeat the asynchronous calls of every invocation that is open in a backup of `3f50a6f`.
-- **Test:** `AsyncCallIdTest.idOfADeadLetterOfFormat2IsNotReusedAfterARestore` is the expected failure.
+- **Fix:** such an invocation [pauses its key](../abandoned-calls.md) after a recovery. `Format2InvocationTest` and `AsyncCallIdTest` check the two halves.

@@ -19,7 +19,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.dockslip.api.Codec;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.api.LegacyJson;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
@@ -384,38 +385,70 @@ class StoredDataTest {
     }
   }
 
-  /** Format 1 wrote the getters' values, and {@code Codec.json} writes the fields' values. */
+  /** Format 1 wrote the getters' values, and formats 2 and 3 wrote the fields' values. */
   @Test
-  void plainJsonWhoseMeaningDependsOnItsWriterCannotBeDecoded() {
+  void legacyJsonWhoseMeaningDependsOnItsWriterCannotBeDecoded() {
+    assertThatThrownBy(() -> readFormat1State(Load.class, "{\"weight\":5}"))
+        .hasMessageContainingAll("Load.weight", "@LegacyJson");
+    assertThatThrownBy(() -> readFormat1State(CarrierAccount.class, "{\"cents\":125}"))
+        .hasMessageContaining("@LegacyJson");
+    assertThatThrownBy(() -> readJsonState(Load.class, "{\"weight\":5}"))
+        .hasMessageContaining("@LegacyJson");
+    assertThat(readJsonState(Load.class, "{\"weight\":0}").weight).isZero();
+  }
+
+  @Test
+  void newJsonIsReadIntoTheFieldsWhateverItsClassDeclares() {
     Load load = new Load();
     load.setWeight(5);
-    byte[] stored = VersionedCodec.fromCodec(Codec.json(Load.class)).encodeStored(load, 1000);
+    VersionedCodec<Format1Loads> codec = VersionedCodec.fromCodec(Codec.json(Format1Loads.class));
+    byte[] stored = codec.encodeStored(new Format1Loads(List.of(load), null), 1000);
 
-    assertThatThrownBy(() -> readState(Load.class, stored)).hasMessageContaining("migrateTo");
-    assertThatThrownBy(() -> readFormat1State(Load.class, "{\"weight\":5}"))
-        .hasMessageContaining("migrateTo");
-    assertThatThrownBy(() -> readFormat1State(CarrierAccount.class, "{\"cents\":125}"))
-        .hasMessageContaining("migrateTo");
-    assertThat(
-            VersionedCodec.fromCodec(Codec.json(Load.class))
-                .addVersion(Codec.strictJson(Load.class), value -> value)
-                .decodeStored(stored)
-                .getWeight())
-        .isEqualTo(5);
+    assertThat(codec.decodeStored(stored).loads().get(0).weight).isEqualTo(5000);
+    assertThat(readState(Format1Loads.class, stored).loads().get(0).weight).isEqualTo(5000);
+    assertThat(VersionedCodec.unpackValue(stored)).isEqualTo(codec.encode(codec.decode(stored)));
   }
 
-  /** Format 1 wrote a timer's payload, an event or {@code Codec.json} state through the getter. */
+  @LegacyJson(LegacyJson.Reading.SETTERS)
+  record Format1Loads(List<Load> loads, Format2Debit debit) {}
+
+  @LegacyJson(LegacyJson.Reading.FIELDS)
+  static final class Format2Debit extends Debit {}
+
+  private static <T> T readJsonState(Class<T> type, String json) {
+    return VersionedCodec.fromCodec(Codec.json(type)).decodeStored(json.getBytes(UTF_8));
+  }
+
   @Test
-  @ExpectedFailure(bugs = "MIXED-F1", message = "weight of the payload")
-  void payloadOfFormat1KeepsTheValueOfItsGetter() {
-    byte[] stored = "{\"weight\":5}".getBytes(UTF_8);
+  void legacyJsonIsReadAsTheNearestClassDeclares() {
+    String json = "{\"loads\":[{\"weight\":5}],\"debit\":{\"amount\":700}}";
 
-    Load load = VersionedCodec.fromCodec(Codec.json(Load.class)).decodeStored(stored);
-
-    assertThat(load.getWeight()).as("weight of the payload").isEqualTo(5);
+    for (Format1Loads value :
+        List.of(
+            readJsonState(Format1Loads.class, json), readFormat1State(Format1Loads.class, json))) {
+      assertThat(value.loads().get(0).getWeight()).isEqualTo(5);
+      assertThat(((Debit) value.debit()).amount).isEqualTo(700);
+    }
   }
 
-  static final class Debit {
+  static final class Ticket {
+    private final UUID id = UUID.randomUUID();
+    private String dock;
+
+    public void setDock(String dock) {
+      this.dock = dock;
+    }
+  }
+
+  @Test
+  void initialValueThatDiffersBetweenDecodingsIsNotAConversion() {
+    Ticket ticket = readJsonState(Ticket.class, "{\"dock\":\"a\"}");
+
+    assertThat(ticket.dock).isEqualTo("a");
+    assertThat(ticket.id).isNotNull();
+  }
+
+  static class Debit {
     private long amount;
 
     public long getAmount() {
@@ -427,12 +460,16 @@ class StoredDataTest {
     }
   }
 
-  @Test
-  @ExpectedFailure(bugs = "SETTER-F4", message = "signed amount")
-  void stateOfFormat1KeepsItsValueIfItsGetterIsIdempotent() {
-    Debit debit = readFormat1State(Debit.class, "{\"amount\":700}");
+  @LegacyJson(LegacyJson.Reading.SETTERS)
+  static final class Format1Debit extends Debit {}
 
-    assertThat(debit.amount).as("signed amount").isEqualTo(-700);
+  @Test
+  void conversionBehindAnIdempotentGetterNeedsADeclaration() {
+    String json = "{\"amount\":700}";
+
+    assertThatThrownBy(() -> readFormat1State(Debit.class, json))
+        .hasMessageContaining("Debit.amount");
+    assertThat(((Debit) readFormat1State(Format1Debit.class, json)).amount).isEqualTo(-700);
   }
 
   record LabeledLoad(@JsonProperty Load load, String unit) {
@@ -448,6 +485,7 @@ class StoredDataTest {
         .hasMessageContaining("may hold either value");
   }
 
+  @JsonIgnoreProperties(value = "dwellNanos", allowGetters = true)
   record Stay(String dock) {
     private static final AtomicLong CLOCK = new AtomicLong();
 
@@ -463,6 +501,7 @@ class StoredDataTest {
         .doesNotThrowAnyException();
   }
 
+  @LegacyJson(LegacyJson.Reading.FIELDS)
   static final class Trailer {
     private String status;
     private int changeCount;
@@ -503,7 +542,7 @@ class StoredDataTest {
   @Test
   void unchangedClassIsReadAfterItsGettersChange() {
     Delivery delivery = new Delivery(5, null, null);
-    byte[] stored = VersionedCodec.unpackValue(writeState(Delivery.class, delivery));
+    byte[] stored = writeState(Delivery.class, delivery);
 
     Delivery.CLOCK.set(10);
 

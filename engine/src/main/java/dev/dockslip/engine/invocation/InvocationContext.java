@@ -3,7 +3,6 @@ package dev.dockslip.engine.invocation;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Codec;
@@ -19,6 +18,7 @@ import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.api.codec.RepeatedProperties;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
@@ -33,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -129,6 +130,17 @@ public final class InvocationContext implements Context {
     return AsyncCallId.fromRequests(finalRun.effects.asyncCalls);
   }
 
+  /** Returns a call that may have taken effect, and that this run has not abandoned, or null. */
+  @Nullable JournaledCall findUnabandonedCall() {
+    return finalRun.calls.findUnabandonedCall();
+  }
+
+  /** Returns whether another run could give a different asynchronous request the same id. */
+  boolean hasRequestIndependentCallIds() {
+    return !finalRun.effects.asyncCalls.isEmpty()
+        && (usesFormat2CallIds || !invocation.asyncCallIds().isEmpty());
+  }
+
   /** Returns whether that run has made every journaled call. */
   public boolean hasReplayedAllCalls() {
     return !finalRun.calls.isReplaying();
@@ -205,13 +217,16 @@ public final class InvocationContext implements Context {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
       }
-      dispatchTrigger(binding, decodedEvent);
+      runDecoding(
+          invocation.trigger().isLegacy(),
+          () -> {
+            dispatchTrigger(binding, decodedEvent);
+            return effects;
+          });
       guard.checkActive();
       calls.checkFullyReplayed();
       checkEffectSize();
       result = new RunResult.Succeeded(effects);
-    } catch (CallRefusedException refusal) {
-      result = calls.describeUncaughtRefusal(refusal);
     } catch (Throwable throwable) {
       result = calls.describeFailure(throwable);
     }
@@ -248,8 +263,22 @@ public final class InvocationContext implements Context {
                   result.name(),
                   result.callId(),
                   result.refusalStatus(),
-                  result.payload().clone()));
+                  result.payload().clone(),
+                  result.isLate()));
     }
+  }
+
+  /** A legacy payload with two readings pauses the key, whatever the handler catches. */
+  private <R> R runDecoding(boolean isLegacy, Supplier<R> action) {
+    return CodecScope.runDecoding(isLegacy ? this::abortAsAmbiguous : null, action);
+  }
+
+  private void abortAsAmbiguous(String error) {
+    throw guard.abortWithPause("a stored payload has two readings: " + error, null);
+  }
+
+  private <R> R decodeResponse(CallResult result, Service<?, R> service) {
+    return runDecoding(calls.isLastResultLegacy(), () -> result.decodeResponse(service));
   }
 
   private static <E> E decodeEvent(KeyType<E> keyType, byte[] payload) {
@@ -325,14 +354,14 @@ public final class InvocationContext implements Context {
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request) {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded), service);
   }
 
   @Override
   public <Q, R> R call(String name, Service<Q, R> service, Q request, Duration maxWait)
       throws CallTimeoutException {
     EncodedRequest<Q> encoded = encodeRequest(name, service, request);
-    return calls.replayCall(name, service.name(), encoded, maxWait).decodeResponse(service);
+    return decodeResponse(calls.replayCall(name, service.name(), encoded, maxWait), service);
   }
 
   @Override
@@ -359,6 +388,12 @@ public final class InvocationContext implements Context {
     }
     hasChangedAsyncCallId |= !journaled.callId().equals(callId);
     return keptAsyncCallIds.contains(journaled.callId()) ? journaled.callId() : callId;
+  }
+
+  @Override
+  public void abandonCall(String name) {
+    guard.checkActive();
+    calls.abandonCall(name);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
@@ -16,6 +17,11 @@ public sealed interface Trigger {
     return null;
   }
 
+  /** Returns whether a release before data format 4 has stored the payload. */
+  default boolean isLegacy() {
+    return false;
+  }
+
   /** Returns a short description for operators. */
   String describe();
 
@@ -24,33 +30,40 @@ public sealed interface Trigger {
   static Trigger readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Event.TAG ->
+      case Event.FORMAT_3_TAG, Event.TAG ->
           new Event(
               reader.readString(),
               reader.readVarint(),
               reader.readBytes(),
-              TraceContext.readNullable(reader));
+              TraceContext.readNullable(reader),
+              tag == Event.FORMAT_3_TAG);
       case Timer.FORMAT_3_TAG -> Timer.readFields(reader);
       case Timer.TAG -> {
         Timer timer = Timer.readFields(reader);
         yield timer.withInputWatermark(timer.dueTime() - reader.readVarint());
       }
+      case AsyncResult.FORMAT_3_TAG -> AsyncResult.readFields(reader, "", /* isLate= */ false);
       case AsyncResult.TAG ->
-          new AsyncResult(
-              reader.readString(),
-              reader.readString(),
-              reader.readVarintAsSignedInt(),
-              reader.readBytes(),
-              TraceContext.readNullable(reader));
+          AsyncResult.readFields(reader, reader.readString(), reader.readBoolean());
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
   }
 
   /** An event at {@code position} of a client's producer, or of another partition's outbox. */
   record Event(
-      String producerId, long position, byte[] payload, @Nullable TraceContext traceContext)
+      String producerId,
+      long position,
+      byte[] payload,
+      @Nullable TraceContext traceContext,
+      boolean isLegacy)
       implements Trigger {
-    private static final int TAG = 0;
+    private static final int FORMAT_3_TAG = 0;
+    private static final int TAG = 4;
+
+    public Event(
+        String producerId, long position, byte[] payload, @Nullable TraceContext traceContext) {
+      this(producerId, position, payload, traceContext, /* isLegacy= */ false);
+    }
 
     @Override
     public String describe() {
@@ -59,7 +72,11 @@ public sealed interface Trigger {
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeString(producerId).writeVarint(position).writeBytes(payload);
+      writer
+          .writeByte(isLegacy ? FORMAT_3_TAG : TAG)
+          .writeString(producerId)
+          .writeVarint(position)
+          .writeBytes(payload);
       TraceContext.writeNullable(traceContext, writer);
     }
   }
@@ -69,26 +86,42 @@ public sealed interface Trigger {
    *
    * @param inputWatermark that of its firing, and otherwise the due time
    */
-  record Timer(String name, long dueTime, byte[] payload, long inputWatermark) implements Trigger {
+  record Timer(String name, long dueTime, byte[] payload, boolean isLegacy, long inputWatermark)
+      implements Trigger {
+    /** Set in the stored due time, which is below it, if data format 4 has written a payload. */
+    static final long PAYLOAD_MARK = 1L << 48;
+
     /** A firing without a watermark. Its handler has acted as if its inputs were complete. */
     private static final int FORMAT_3_TAG = 1;
 
     private static final int TAG = 3;
 
-    public Timer(String name, long dueTime, byte[] payload) {
-      this(name, dueTime, payload, dueTime);
+    public Timer(String name, long dueTime, byte[] payload, boolean isLegacy) {
+      this(name, dueTime, payload, isLegacy, dueTime);
     }
 
     Timer withInputWatermark(long watermark) {
-      return new Timer(name, dueTime, payload, Math.min(watermark, dueTime));
+      return new Timer(name, dueTime, payload, isLegacy, Math.min(watermark, dueTime));
+    }
+
+    public Timer(String name, long dueTime, byte[] payload) {
+      this(name, dueTime, payload, /* isLegacy= */ false);
     }
 
     static Timer readFields(ByteReader reader) {
-      return new Timer(reader.readString(), reader.readVarint(), reader.readBytes());
+      String name = reader.readString();
+      long markedTime = reader.readVarint();
+      byte[] payload = reader.readBytes();
+      return new Timer(
+          name,
+          markedTime & ~PAYLOAD_MARK,
+          payload,
+          payload.length > 0 && (markedTime & PAYLOAD_MARK) == 0);
     }
 
     void writeFields(ByteWriter writer) {
-      writer.writeString(name).writeVarint(dueTime).writeBytes(payload);
+      long mark = payload.length == 0 || isLegacy ? 0 : PAYLOAD_MARK;
+      writer.writeString(name).writeVarint(dueTime | mark).writeBytes(payload);
     }
 
     @Override
@@ -103,15 +136,39 @@ public sealed interface Trigger {
     }
   }
 
-  /** The result of an asynchronous call. */
+  /**
+   * The result of an asynchronous call.
+   *
+   * @param service empty if it was stored before format 4
+   * @param isLate whether the call was synchronous until its {@code maxWait} passed
+   */
   record AsyncResult(
+      String service,
+      boolean isLate,
       String name,
       String callId,
       int refusalStatus,
       byte[] payload,
       @Nullable TraceContext traceContext)
       implements Trigger {
-    private static final int TAG = 2;
+    private static final int FORMAT_3_TAG = 2;
+    private static final int TAG = 8;
+
+    static AsyncResult readFields(ByteReader reader, String service, boolean isLate) {
+      return new AsyncResult(
+          service,
+          isLate,
+          reader.readString(),
+          reader.readString(),
+          reader.readVarintAsSignedInt(),
+          reader.readBytes(),
+          TraceContext.readNullable(reader));
+    }
+
+    AsyncResult withResult(AttemptResult.Definite result) {
+      return new AsyncResult(
+          service, isLate, name, callId, result.refusalStatus(), result.body(), traceContext);
+    }
 
     @Override
     public String describe() {
@@ -122,6 +179,8 @@ public sealed interface Trigger {
     public void writeTo(ByteWriter writer) {
       writer
           .writeByte(TAG)
+          .writeString(service)
+          .writeBoolean(isLate)
           .writeString(name)
           .writeString(callId)
           .writeVarint(refusalStatus)

@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.Placement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node sends to a client: answers to a {@link Request}, and notifications. */
 public sealed interface Response extends Message {
@@ -131,6 +132,8 @@ public sealed interface Response extends Message {
    *     requests
    * @param error why the key is paused, or its last run or the last attempt of its awaited call
    *     failed, or empty
+   * @param openInvocation the input of that invocation, and its calls without the one that it waits
+   *     for. It has no changes or error. Null if none is open, or only one value was read
    */
   record KeyState(
       List<NamedValue> values,
@@ -140,7 +143,8 @@ public sealed interface Response extends Message {
       long openInvocationId,
       List<String> openCallIds,
       List<OpenCall> openCalls,
-      String error)
+      String error,
+      @Nullable JournalRecord openInvocation)
       implements Response {}
 
   /**
@@ -244,6 +248,7 @@ public sealed interface Response extends Message {
       long backlogBytes,
       long timerLagMillis,
       long callAgeMillis,
+      long pausedKeyCount,
       String inputRefusal,
       List<SubscriptionLag> subscriptions,
       ArchiveStatus archive)
@@ -292,6 +297,17 @@ public sealed interface Response extends Message {
 
   /** A node's repeated notice to its peers that it is shutting down, and still has to commit. */
   record HandoverPending() implements Response {}
+
+  /** A node's question to all others, while it holds calls that require archived intents. */
+  record ArchiveQuery(long instanceId, long round) implements Response {}
+
+  /** The answer to an {@link ArchiveQuery}, with the partitions that the node leads. */
+  record ArchiveProgress(
+      long instanceId, long round, long timelineId, List<ArchivePosition> positions)
+      implements Response {}
+
+  /** How far a partition has committed its log, and how far it has archived it. */
+  record ArchivePosition(int partition, long commitIndex, long archivedIndex) {}
 
   /**
    * A block of consecutive {@link Emit}s, starting after {@code previousSequence}. May be empty.

@@ -23,6 +23,26 @@ final class ResponseFormats {
               (response, writer) -> {},
               reader -> new Response.HandoverPending()),
           new MessageFormat<>(
+              240,
+              Response.ArchiveQuery.class,
+              (query, writer) -> writer.writeLong(query.instanceId()).writeVarint(query.round()),
+              reader -> new Response.ArchiveQuery(reader.readLong(), reader.readVarint())),
+          new MessageFormat<>(
+              241,
+              Response.ArchiveProgress.class,
+              (progress, writer) ->
+                  writer
+                      .writeLong(progress.instanceId())
+                      .writeVarint(progress.round())
+                      .writeVarint(progress.timelineId())
+                      .writeList(progress.positions(), ResponseFormats::writeArchivePosition),
+              reader ->
+                  new Response.ArchiveProgress(
+                      reader.readLong(),
+                      reader.readVarint(),
+                      reader.readVarint(),
+                      reader.readList(ResponseFormats::readArchivePosition))),
+          new MessageFormat<>(
               129,
               Response.Failure.class,
               (response, writer) ->
@@ -153,11 +173,13 @@ final class ResponseFormats {
                       .writeVarint(response.backlogBytes())
                       .writeVarint(response.timerLagMillis())
                       .writeVarint(response.callAgeMillis())
+                      .writeVarint(response.pausedKeyCount())
                       .writeString(response.inputRefusal())
                       .writeList(response.subscriptions(), ResponseFormats::writeLag)
                       .writeRaw(encodeArchiveStatus(response.archive())),
               reader ->
                   new Response.PartitionStatus(
+                      reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
                       reader.readVarint(),
@@ -280,7 +302,11 @@ final class ResponseFormats {
         .writeVarint(state.openInvocationId())
         .writeList(state.openCallIds(), ResponseFormats::writeString)
         .writeList(state.openCalls(), OperatorFormats::writeOpenCall)
-        .writeString(state.error());
+        .writeString(state.error())
+        .writeBoolean(state.openInvocation() != null);
+    if (state.openInvocation() != null) {
+      JournalFormats.writeRecord(state.openInvocation(), writer);
+    }
   }
 
   private static Response.KeyState readKeyState(ByteReader reader) {
@@ -292,7 +318,8 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readList(ByteReader::readString),
         reader.readList(OperatorFormats::readOpenCall),
-        reader.readString());
+        reader.readString(),
+        reader.readBoolean() ? JournalFormats.readRecord(reader) : null);
   }
 
   private static void writeNamedValue(Response.NamedValue value, ByteWriter writer) {
@@ -365,5 +392,17 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readVarint(),
         reader.readString());
+  }
+
+  private static void writeArchivePosition(Response.ArchivePosition position, ByteWriter writer) {
+    writer
+        .writeVarint(position.partition())
+        .writeVarint(position.commitIndex())
+        .writeVarint(position.archivedIndex());
+  }
+
+  private static Response.ArchivePosition readArchivePosition(ByteReader reader) {
+    return new Response.ArchivePosition(
+        reader.readVarintAsInt(), reader.readVarint(), reader.readVarint());
   }
 }

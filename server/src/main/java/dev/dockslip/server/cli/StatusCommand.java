@@ -94,6 +94,11 @@ final class StatusCommand extends AdminCommand {
     if (!result.serving()) {
       lines.add("Totals omit the partitions that do not serve.");
     }
+    lines.add(
+        "Paused keys: %d%s"
+            .formatted(
+                result.pausedKeyCount(),
+                result.pausedKeyCount() == 0 ? "" : "; see 'key list-paused'"));
     lines.addAll(describeArchive(partitions));
     lines.add("Oldest overdue timer: %d ms".formatted(result.oldestOverdueTimerMillis()));
     result

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation;
 
+import dev.dockslip.api.Context;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
@@ -18,6 +19,7 @@ import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import dev.dockslip.verification.simulation.recovery.RecoverySimulation;
+import dev.dockslip.verification.simulation.restore.RestoreSimulation;
 import dev.dockslip.verification.simulation.workload.SimulatedServices;
 import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,10 @@ public final class Simulation {
   /** The checker name of a log that stays far above its retention once all work is done. */
   public static final String BOUNDED_LOG = "BoundedLog";
 
-  /** A seed that is a multiple of this also runs a {@link RecoverySimulation}. */
+  /**
+   * A seed that is a multiple of this also runs a {@link RecoverySimulation}, and the next one a
+   * {@link RestoreSimulation}.
+   */
   private static final int RECOVERY_SEED_INTERVAL = 5;
 
   /** Room for segments that hold one very large entry, and for spare segment files. */
@@ -112,6 +118,14 @@ public final class Simulation {
       ClusterConfiguration cluster = RunConfiguration.draw(recoverySimulator).cluster();
       violations.addAll(new RecoverySimulation(recoverySimulator, cluster).runLosses());
       recoverySimulator
+          .getCounters()
+          .forEach((name, count) -> counters.merge(name, count, Long::sum));
+    }
+    if (seed % RECOVERY_SEED_INTERVAL == 1) {
+      Simulator restoreSimulator = new Simulator(seed, traceSink);
+      ClusterConfiguration cluster = RunConfiguration.draw(restoreSimulator).cluster();
+      violations.addAll(new RestoreSimulation(restoreSimulator, cluster).runRestores());
+      restoreSimulator
           .getCounters()
           .forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
@@ -194,15 +208,18 @@ public final class Simulation {
   }
 
   private void recordHandlerStart(
-      KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command) {
+      KeyId key, Context context, InvocationReport.Trigger trigger, Command command) {
+    long clockLagNanos =
+        simulator.getEpochNanos() - TimeUnit.MILLISECONDS.toNanos(context.now().toEpochMilli());
     var start =
         new History.HandlerStart(
             key,
-            invocationId,
+            context.invocationId(),
             trigger,
             command,
             simulator.getCurrentProcessId(),
-            simulator.getNowNanos());
+            simulator.getNowNanos(),
+            simulator.getNowNanos() - clockLagNanos);
     history.handlerStarts.add(start);
     simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
   }

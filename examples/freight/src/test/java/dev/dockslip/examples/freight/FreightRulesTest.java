@@ -23,8 +23,10 @@ import dev.dockslip.testkit.TestRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +93,19 @@ class FreightRulesTest {
     runtime.advanceTime(Duration.ofMinutes(150), runtime.getTime());
 
     assertThat(runtime.getCalls(Services.TEXTS)).hasSize(1);
+  }
+
+  @Test
+  void textWithAnUnknownOutcomeIsNotSentAgain() {
+    runtime.fakeService(Services.TEXTS, FreightRulesTest::failAttempt);
+    submit(createPing(1, 0));
+
+    runtime.advanceTime(Duration.ofHours(3));
+
+    assertThat(runtime.getCalls(Services.TEXTS).getFirst().attemptCount()).isOne();
+    assertThat(runtime.getEmits(SHIPMENT_UPDATES).getLast().cause())
+        .isEqualTo(Cause.TEXT_UNCONFIRMED);
+    submit(createPing(2, 1));
   }
 
   @Test
@@ -282,9 +297,10 @@ class FreightRulesTest {
 
   @Test
   void wholeTripIsDeterministicAndSurvivesAnyCrash() {
-    Scenarios.assertDeterministic(FreightRulesTest::createApplication, FreightRulesTest::runTrip);
-    Scenarios.assertSameOutcomeAfterAnyCrash(
-        FreightRulesTest::createApplication, FreightRulesTest::runTrip);
+    Supplier<Application> factory =
+        () -> createApplication(Map.of(FreightApplication.TEXTS_DEDUPLICATE, "true"));
+    Scenarios.assertDeterministic(factory, FreightRulesTest::runTrip);
+    Scenarios.assertSameOutcomeAfterAnyCrash(factory, FreightRulesTest::runTrip);
   }
 
   private static void runTrip(TestRuntime runtime) {
@@ -303,8 +319,13 @@ class FreightRulesTest {
   }
 
   private static Application createApplication() {
-    return new FreightApplication()
-        .createApplication(Map.of(FreightApplication.SERVICES_URL, "http://services.invalid"));
+    return createApplication(Map.of());
+  }
+
+  private static Application createApplication(Map<String, String> extraProperties) {
+    Map<String, String> properties = new HashMap<>(extraProperties);
+    properties.put(FreightApplication.SERVICES_URL, "http://services.invalid");
+    return new FreightApplication().createApplication(properties);
   }
 
   private static void fakeServices(TestRuntime runtime) {

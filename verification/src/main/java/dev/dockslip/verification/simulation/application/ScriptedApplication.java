@@ -64,7 +64,7 @@ public final class ScriptedApplication {
   /** Learns of every handler run, whether or not it commits. */
   @FunctionalInterface
   public interface RunListener {
-    void onRun(KeyId key, long invocationId, InvocationReport.Trigger trigger, Command command);
+    void onRun(KeyId key, Context context, InvocationReport.Trigger trigger, Command command);
   }
 
   private final Simulator simulator;
@@ -196,8 +196,11 @@ public final class ScriptedApplication {
           result.callId()
               + InvocationReport.CALL_SEPARATOR
               + (result.isOutcomeUnknown() ? UNKNOWN_OUTCOME : new String(result.body(), UTF_8));
-      runScript(
-          context, InvocationReport.Trigger.CALL_RESULT, detail, 0, new Command(result.name(), 0));
+      Command command = new Command(result.name(), 0);
+      if (command.abandonsCalls()) {
+        context.abandonCall(result.name());
+      }
+      runScript(context, InvocationReport.Trigger.CALL_RESULT, detail, 0, command);
     }
 
     @Override
@@ -216,8 +219,7 @@ public final class ScriptedApplication {
         String triggerDetail,
         long inputWatermarkMillis,
         Command command) {
-      runListener.onRun(
-          new KeyId(keyType, context.key()), context.invocationId(), trigger, command);
+      runListener.onRun(new KeyId(keyType, context.key()), context, trigger, command);
       Script script = scripts.getScript(command.id());
       StoredValue<String> head = context.state(getValue(HEAD_NAME));
       String previousHead = head.orElse(InvocationReport.ABSENT);
