@@ -191,6 +191,10 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     paymentPolicy = ServicePolicy.DEFAULT.withTimeout(timeout).withAtMostOnceDelivery();
     textPolicy = ServicePolicy.DEFAULT.withTimeout(timeout);
     services.responder = _ -> new AttemptResult.Definite(0, responseBody);
+    eventHandler = (_, _) -> {};
+    startCluster();
+    // With credit for all keys, the calls start together, and no record precedes a result.
+    processEvents(keys, "event");
     eventHandler =
         (context, event) -> {
           try {
@@ -200,7 +204,6 @@ class ShutdownDeadlineTest extends SimulatedScenario {
             context.emit(LOG, "unknown");
           }
         };
-    startCluster();
     for (String key : keys) {
       var _ = submitEvent(key, "event");
     }
