@@ -51,29 +51,30 @@ class SourceLagTest {
   private void assertLaggingPartitionLowersTheWatermark(DockslipClient client) throws Exception {
     var topicPartition = new TopicPartition(TOPIC, 0);
     var ping = KafkaFixture.createPing(TOPIC, "lagging", "ping");
-    try (var producer = client.openProducer(ProducerSettings.named("records"));
-        var epochProducer = client.openProducer(ProducerSettings.named("epochs"))) {
+    try (var producer = client.openProducer(ProducerSettings.named("records"))) {
       var partition =
           new SourcePartition(
               topicPartition,
-              "shipment",
+              settings,
               producer,
-              new LeaderEpochTracker(topicPartition, epochProducer),
+              SourceToken.createInitial(/* topicFingerprint= */ 1),
               new InvalidRecordPolicy(
-                  settings, fixture.broker.getClients(), fixture.admin, new CompletableFuture<>()));
-      partition.submitRecord(
-          new ConsumerRecord<>(
-              TOPIC,
-              /* partition= */ 0,
-              /* offset= */ 0,
-              RECORD_TIME_MILLIS,
-              TimestampType.CREATE_TIME,
-              ping.key().length,
-              ping.value().length,
-              ping.key(),
-              ping.value(),
-              new RecordHeaders(),
-              Optional.empty()));
+                  settings, fixture.broker.getClients(), fixture.admin, new CompletableFuture<>()),
+              /* skipsTruncationCheck= */ false);
+      partition.submitRecords(
+          List.of(
+              new ConsumerRecord<>(
+                  TOPIC,
+                  /* partition= */ 0,
+                  /* offset= */ 0,
+                  RECORD_TIME_MILLIS,
+                  TimestampType.CREATE_TIME,
+                  ping.key().length,
+                  ping.value().length,
+                  ping.key(),
+                  ping.value(),
+                  new RecordHeaders(),
+                  Optional.empty())));
       partition.reportLag(OptionalLong.of(1));
 
       waitUntil(() -> !listFirings(client, "lagging").isEmpty());
