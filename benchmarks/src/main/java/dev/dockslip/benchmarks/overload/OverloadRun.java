@@ -190,8 +190,8 @@ final class OverloadRun implements AutoCloseable {
     maxRate = Math.max(maxRate, rate);
     maxBacklogBytes = Math.max(maxBacklogBytes, sample.backlogBytes());
     progress.printf(
-        "%s: %.0f events/s, %d pending, %d bytes of backlog in the partitions%n",
-        phase, rate, countPendingEvents(), sample.backlogBytes());
+        "%s: %.0f events/s, %d pending, %d bytes of backlog in the partitions, probes up to %d ms%n",
+        phase, rate, countPendingEvents(), sample.backlogBytes(), probes.takeRecentLatencyMillis());
     return rate;
   }
 

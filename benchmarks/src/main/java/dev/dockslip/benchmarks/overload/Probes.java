@@ -48,6 +48,7 @@ final class Probes implements AutoCloseable {
   private final AtomicLong probeCount = new AtomicLong();
   private final AtomicLong maxCallWaitMillis = new AtomicLong();
   private final AtomicLong maxLatencyMillis = new AtomicLong();
+  private final AtomicLong recentLatencyMillis = new AtomicLong();
 
   Probes(Violations violations) throws IOException {
     this.violations = violations;
@@ -114,6 +115,11 @@ final class Probes implements AutoCloseable {
     return maxLatencyMillis.get();
   }
 
+  /** Returns the longest latency since the previous call. */
+  long takeRecentLatencyMillis() {
+    return recentLatencyMillis.getAndSet(0);
+  }
+
   @Override
   public void close() {
     scheduler.shutdownNow();
@@ -155,6 +161,7 @@ final class Probes implements AutoCloseable {
     }
     long endMillis = System.currentTimeMillis();
     maxLatencyMillis.accumulateAndGet(endMillis - startMillis, Math::max);
+    recentLatencyMillis.accumulateAndGet(endMillis - startMillis, Math::max);
     return endMillis;
   }
 

@@ -37,10 +37,7 @@ public final class TimerIndex {
   /** Does the same for a key with many due timers and a slow handler. */
   private static final long MAX_NANOS_PER_HINT = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /**
-   * How many full pages a cursor looks up in one round trip to the clients. Without memory, it
-   * still looks up a page, and at least this many hints.
-   */
+  /** How many full pages a cursor looks up in one round trip to the clients. */
   private static final int MAX_PAGE_COUNT = 32;
 
   /** The pause between two passes over the waiting hints, if there are few. */
@@ -240,7 +237,7 @@ public final class TimerIndex {
       }
       // The next query covers these pages too, so a storm does not take a round trip per page.
       while (hintCount < MAX_PAGE_COUNT * pageSize
-          && (hintCount < Math.max(pageSize, MAX_PAGE_COUNT) || !memory.isHalfExhausted())
+          && (hintCount < pageSize || !memory.isHalfExhausted())
           && addPage(horizon)) {
         clients.pollLookup(pages.getLast().lookup());
       }

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * In a healthy cluster, a timer starts within 5 s of its due time. Time in which its key was paused
- * or busy with an earlier invocation does not count.
+ * or busy with an earlier invocation does not count, nor does the wait for an event of that key
+ * that was submitted before the due time.
  */
 final class TimersTimely implements Checker {
   static final Duration MAX_LATENESS = Duration.ofSeconds(5);
@@ -41,7 +42,8 @@ final class TimersTimely implements Checker {
               Math.max(
                   Math.max(timer.getDueNanos(), run.getHealthySinceNanos()),
                   idleSinceNanos == null ? 0 : idleSinceNanos);
-          if (startNanos - runnableNanos > MAX_LATENESS.toNanos()) {
+          if (startNanos - runnableNanos > MAX_LATENESS.toNanos()
+              && !hasEarlierEvent(run, invocation.key(), timer, startNanos)) {
             violations.accept(
                 "%s could start at %s, but started at %s"
                     .formatted(
@@ -53,5 +55,21 @@ final class TimersTimely implements Checker {
         model.apply(run, invocation);
       }
     }
+  }
+
+  /** Returns whether such an event still waited within the allowed lateness before the start. */
+  private static boolean hasEarlierEvent(
+      CompletedRun run, KeyId key, KeyModel.Timer timer, long startNanos) {
+    return run.getHistory().submissions.stream()
+        .filter(event -> event.getKey().equals(key) && event.getSubmitNanos() < timer.getDueNanos())
+        .mapToLong(
+            event ->
+                run.getHandlerStarts(event.getCommand().id()).stream()
+                    .mapToLong(History.HandlerStart::timeNanos)
+                    .findFirst()
+                    .orElse(event.getOutcomeNanos()))
+        .anyMatch(
+            endNanos ->
+                endNanos != Long.MAX_VALUE && startNanos - endNanos <= MAX_LATENESS.toNanos());
   }
 }
