@@ -58,7 +58,10 @@ public enum Table {
   /** The key of a backlog row, index: a key that owns part of that row. */
   BACKLOG_SAMPLE(24),
   /** Client id: a client that may hold input, for which timers wait. */
-  KNOWN_CLIENT(40);
+  KNOWN_CLIENT(40),
+
+  /** One row, while calls are suspended: what a recovery or a restore has lost. */
+  RECOVERY_LOSS(50);
 
   private final int tag;
 

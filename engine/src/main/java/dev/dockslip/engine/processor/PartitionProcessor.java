@@ -33,6 +33,7 @@ import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.scheduler.WorkShares;
 import dev.dockslip.engine.timer.KnownClients;
@@ -125,9 +126,12 @@ public final class PartitionProcessor {
       LeaderHost host,
       Journal journal) {
     this.journal = journal;
+    int previousRecoveryId = journal.getHeader().recoveryId;
+    long previousTime = journal.getHeader().time;
     journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader());
+    RecoveryLoss.recordInterval(journal, previousRecoveryId, previousTime, clock.getTime());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     keyLoader = new KeyLoader(host);
     clients = new KnownClients(context);
@@ -174,6 +178,7 @@ public final class PartitionProcessor {
     router =
         new RequestRouter(
             context,
+            streams,
             admission,
             clients,
             subscriptions,

@@ -40,6 +40,7 @@ public final class FrameCodec {
             ControlFormats.ALL,
             OperatorFormats.ALL,
             WatermarkFormats.ALL,
+            RecoveryFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

@@ -399,9 +399,41 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Lets a partition make calls again after a forced recovery. Answered by {@link Response.Done}.
+   * Answered by {@link Response.PartitionLoss}.
+   *
+   * @param recoveryIds those of senders' outboxes, since a restored placement lists no earlier ones
    */
-  record EnableCalls(int partition) implements ToPartition {}
+  record GetLoss(int partition, List<Integer> recoveryIds) implements ToPartition {}
+
+  /**
+   * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes
+   * calls again. Answered by {@link Response.Done}, or by {@code CONFLICT} after a later one.
+   */
+  record EnableCalls(int partition, int recoveryId) implements ToPartition {}
+
+  /**
+   * Polls all members and the archive, and plans the recovery of the groups that cannot elect a
+   * leader. Answered by {@link Response.RecoveryPlan}.
+   *
+   * @param lostNodeIds the members that need not respond
+   * @param sourceNodeId a node whose diverged copies replace the running history, or 0
+   * @param ignoresArchive whether to continue if the archive is newer or unreachable
+   * @param wallClockMillis the operator's clock
+   * @param planId applies the plan if it has this id. No plan has id 0
+   */
+  record Recover(
+      List<Integer> lostNodeIds,
+      int sourceNodeId,
+      boolean ignoresArchive,
+      long wallClockMillis,
+      long planId)
+      implements Request {}
+
+  /**
+   * Lets the node's replicas be elected although the archive cannot be read, until the node
+   * restarts. Answered by {@link Response.Done}.
+   */
+  record SkipArchiveCheck() implements Request {}
 
   /** Answered by {@link Response.PartitionStatus}. */
   record GetPartitionStatus(int partition) implements ToPartition {}

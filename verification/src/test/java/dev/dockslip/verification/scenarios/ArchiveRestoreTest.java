@@ -201,7 +201,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     runFor(Duration.ofSeconds(10));
     assertThat(services.getAttempts()).isEmpty();
 
-    awaitResult(client.getAdmin().enableCalls());
+    enableCalls();
 
     waitUntil("the hold is sent", () -> !services.getAttempts().isEmpty());
   }
