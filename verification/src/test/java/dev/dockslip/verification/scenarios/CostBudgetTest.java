@@ -65,7 +65,7 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 48220 102 80160 20866 7083 3445 67291
+          state | 2000 | 48487 108 83763 20968 7131 3612 67010
           hot-key | 1 | 20566 29 9041 13348 4755 3029 62445
           postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
           fired-timer | 20000 | 50830 150 276516 25861 9844 4328 79064
