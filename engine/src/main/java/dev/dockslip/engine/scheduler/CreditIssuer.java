@@ -130,11 +130,8 @@ public final class CreditIssuer {
             (maxNanos + periodNanos - busyNanos) / periodNanos,
             share * (1 + periodNanos / TARGET_QUEUE_NANOS));
     singleEventShare = Math.min(share, maxSingleEventNanos / periodNanos);
-    targetQueueNanos =
-        (long)
-            Math.min(
-                TARGET_QUEUE_NANOS,
-                (double) targetQueueBytes * busyNanos / Math.max(1, periodBytes));
+    double nanosPerByte = (double) busyNanos / Math.max(1, periodBytes);
+    targetQueueNanos = Math.min(TARGET_QUEUE_NANOS, (long) (targetQueueBytes * nanosPerByte));
     periodStartNanos = nowNanos;
     periodBytes = 0;
   }
