@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The clients that may hold input for the partition, and up to which time their input has been
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * the handlers.
  */
 public final class KnownClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KnownClients.class);
+
   /** Bounds the time that a round spends on the clients. */
   private static final int MAX_CLIENT_COUNT = 4096;
 
@@ -62,8 +66,8 @@ public final class KnownClients {
     @Nullable Query query;
     long queryNanos;
 
-    /** When the last answered query was sent, which excludes the leader's own outages. */
-    long answeredNanos;
+    /** Since when an answer is awaited, without this node's pauses. Null between two queries. */
+    @Nullable Long awaitedNanos;
 
     /** The inputs that its advancing producers submitted earlier have been accepted. */
     long acceptedTime;
@@ -77,7 +81,7 @@ public final class KnownClients {
     Client(long id, long acceptedTime, long nowNanos) {
       this.id = id;
       this.acceptedTime = acceptedTime;
-      answeredNanos = nowNanos;
+      awaitedNanos = nowNanos;
     }
   }
 
@@ -158,7 +162,7 @@ public final class KnownClients {
     }
     ClientClock clientClock = caller.session().getClientClock();
     client.query = null;
-    client.answeredNanos = Math.max(client.answeredNanos, query.sendNanos());
+    client.awaitedNanos = null;
     client.acceptedTime = convertTime(clientClock, report.bufferedNanos(), query);
     client.isLagging = query.time() - client.acceptedTime >= MIN_LAG_MILLIS;
     client.delayedTime =
@@ -178,7 +182,9 @@ public final class KnownClients {
   public void recordPause(long pauseNanos) {
     long nowNanos = clock.getNanoTime();
     for (Client client : clientsById.values()) {
-      client.answeredNanos = Math.min(client.answeredNanos + pauseNanos, nowNanos);
+      if (client.awaitedNanos != null) {
+        client.awaitedNanos = Math.min(client.awaitedNanos + pauseNanos, nowNanos);
+      }
     }
     holdWatermark(TimeUnit.NANOSECONDS.toMillis(pauseNanos));
   }
@@ -195,10 +201,19 @@ public final class KnownClients {
     for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
       Client client = clients.next();
       long silentMillis =
-          TimeUnit.NANOSECONDS.toMillis(handledNanos - client.answeredNanos - HEARTBEAT_NANOS);
+          client.awaitedNanos == null
+              ? -1
+              : TimeUnit.NANOSECONDS.toMillis(handledNanos - client.awaitedNanos);
       boolean isExpired = silentMillis - graceMillis >= EXPIRY_MILLIS;
-      if (isExpired || client.isSilent != (silentMillis >= graceMillis)) {
-        client.isSilent = silentMillis >= graceMillis;
+      if (isExpired || client.isSilent != (silentMillis > graceMillis)) {
+        client.isSilent = silentMillis > graceMillis;
+        LOGGER.info(
+            "Partition {}: client {} {}",
+            context.partition(),
+            client.id,
+            isExpired
+                ? "is forgotten"
+                : client.isSilent ? "is silent, so timers no longer wait for it" : "answers again");
         version++;
       }
       if (isExpired) {
@@ -263,6 +278,9 @@ public final class KnownClients {
     List<Long> keyHashes = new ArrayList<>();
     lookups.forEach(lookup -> keyHashes.addAll(lookup.getKeyHashes()));
     client.queryNanos = clock.getNanoTime();
+    if (client.awaitedNanos == null) {
+      client.awaitedNanos = client.queryNanos;
+    }
     client.query = new Query(client.queryNanos, handledTime, lookups);
     context
         .host()

@@ -105,7 +105,8 @@ final class TimerCheckers {
     History history = index.getHistory();
     long lastSubmitUs = Long.MAX_VALUE;
     long lastEventUs = 0;
-    for (Delivery delivery : deliveries) {
+    for (int position = 0; position < deliveries.size(); position++) {
+      Delivery delivery = deliveries.get(position);
       Invocation invocation = delivery.getInvocation();
       if (invocation.trigger() == Trigger.EVENT) {
         lastSubmitUs = history.inputs().get(invocation.inputId()).submitUs();
@@ -120,11 +121,23 @@ final class TimerCheckers {
         if (delivery.timeUs() > allowed.endUs()
             && history.isHealthyDuring(allowed)
             && (invocation.nowMs() * 1000 > allowed.endUs()
-                || history.catchUps().stream().noneMatch(allowed::overlaps))) {
+                || history.catchUps().stream().noneMatch(allowed::overlaps))
+            && !hasInputBefore(index, deliveries.subList(position, deliveries.size()), dueTimeUs)) {
           reporter.report("a timer fired more than 5 s late", delivery);
         }
       }
     }
+  }
+
+  /** A timer waits for an earlier buffered input, until another sender's input fires it. */
+  private static boolean hasInputBefore(
+      HistoryIndex index, List<Delivery> deliveries, long timeUs) {
+    return deliveries.stream()
+        .map(Delivery::getInvocation)
+        .filter(invocation -> invocation.trigger() == Trigger.EVENT)
+        .map(invocation -> index.findDurableAcknowledgement(invocation.inputId()))
+        .anyMatch(
+            acknowledgement -> acknowledgement != null && acknowledgement.bufferedUs() < timeUs);
   }
 
   private static void checkFirings(
