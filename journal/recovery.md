@@ -28,6 +28,10 @@ The plan's id covers each source's last change, so a request applies only what w
 the same terms. So the placement names the polled process, by its random boot id. The price is that a source which restarts at the wrong moment
 needs the command again.
 
+**Two coordinators must not apply at once.** We had thought that this needs two operators. Seed 15 of the simulation showed the client itself repeating its request on
+a second node after a connection reset. Both polls ended together, in timelines with one recovery id, and a node that met both stopped. Each polled node now grants one applying
+coordinator a lock, until the timeline changes or the poll must have ended (`SoleCopyTest.concurrentRequestsStartAtMostOneTimeline`).
+
 ## A sole voter
 
 | option | verdict |

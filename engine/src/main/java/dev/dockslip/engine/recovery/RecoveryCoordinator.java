@@ -11,11 +11,14 @@ import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +38,19 @@ public final class RecoveryCoordinator {
 
   private static final int MAX_POLL_COUNT = 8;
 
+  /** A lock outlasts the poll that took it, unless that has started a timeline. */
+  private static final long LOCK_NANOS = (MAX_QUERY_COUNT + 5) * QUERY_INTERVAL_NANOS;
+
+  /** Keeps two nodes from applying plans at once, which could give both the same recovery id. */
+  private record Lock(int nodeId, long timelineId, long nanoTime) {}
+
   private final ReplicationHost replication;
   private final NodeEnvironment environment;
   private final List<Poll> polls = new ArrayList<>();
+  private @Nullable Lock lock;
+
+  /** The last timeline that this node has started. Its placement takes effect in a later task. */
+  private long startedTimelineId;
 
   public RecoveryCoordinator(ReplicationHost replication, NodeEnvironment environment) {
     this.replication = replication;
@@ -65,6 +78,9 @@ public final class RecoveryCoordinator {
 
   public void handleMessage(int senderId, RecoveryMessage message) {
     switch (message) {
+      case RecoveryMessage.Query query when query.isApplying() && !acquireLock(senderId) ->
+          sendMessage(senderId, new RecoveryMessage.Conflict(query.timestamp()));
+      case RecoveryMessage.Conflict conflict -> polls.forEach(poll -> poll.addConflict(conflict));
       case RecoveryMessage.Query query -> {
         RecoveryMessage.NodeState state = replication.answerQuery(query);
         if (state != null) {
@@ -74,6 +90,18 @@ public final class RecoveryCoordinator {
       case RecoveryMessage.NodeState state -> polls.forEach(poll -> poll.addState(senderId, state));
       case RecoveryMessage.ClockConfirmation confirmation -> replication.confirmClock(confirmation);
     }
+  }
+
+  private boolean acquireLock(int nodeId) {
+    long timelineId = replication.getPlacement().timelineId();
+    if (lock != null
+        && lock.nodeId() != nodeId
+        && lock.timelineId() == timelineId
+        && getNanoTime() - lock.nanoTime() < LOCK_NANOS) {
+      return false;
+    }
+    lock = new Lock(nodeId, timelineId, getNanoTime());
+    return true;
   }
 
   private void sendMessage(int nodeId, RecoveryMessage message) {
@@ -98,7 +126,9 @@ public final class RecoveryCoordinator {
     private final long startNanos = getNanoTime();
     private final Map<Integer, RecoveryMessage.NodeState> states = new TreeMap<>();
     private final Map<Integer, Long> clockErrorsMillis = new TreeMap<>();
+    private final Set<Long> queryTimestamps = new HashSet<>();
     private int queryCount;
+    private boolean hasConflict;
 
     Poll(Request.Recover request, Consumer<Response> responder) {
       this.request = request;
@@ -119,8 +149,18 @@ public final class RecoveryCoordinator {
 
     private void queryMembers(ArchiveState archive, long timelineId) {
       Placement placement = replication.getPlacement();
-      if (placement.timelineId() != timelineId) {
+      if (placement.timelineId() != timelineId || startedTimelineId > timelineId) {
+        hasConflict = false;
+        queryTimestamps.clear();
         start();
+        return;
+      }
+      if (hasConflict) {
+        polls.remove(this);
+        responder.accept(
+            new Response.Failure(
+                ErrorCode.CONFLICT,
+                "another node is applying a recovery; run the command again in a few seconds"));
         return;
       }
       List<Integer> memberIds = listMemberIds();
@@ -137,9 +177,12 @@ public final class RecoveryCoordinator {
         responder.accept(finishPoll(placement, archive));
         return;
       }
+      RecoveryMessage.Query query =
+          new RecoveryMessage.Query(getNanoTime(), /* isApplying= */ request.planId() != 0);
+      queryTimestamps.add(query.timestamp());
       for (int nodeId : silentIds) {
         replication.exchangePlacement(nodeId);
-        sendMessage(nodeId, new RecoveryMessage.Query(getNanoTime()));
+        sendMessage(nodeId, query);
       }
       environment
           .eventLoop()
@@ -148,7 +191,7 @@ public final class RecoveryCoordinator {
 
     void addState(int nodeId, RecoveryMessage.NodeState state) {
       long now = getNanoTime();
-      if (state.timestamp() - startNanos >= 0 && now - state.timestamp() >= 0) {
+      if (queryTimestamps.contains(state.timestamp())) {
         states.put(nodeId, state);
         // The node has read its clock between the query and the response.
         long closestTime =
@@ -156,6 +199,10 @@ public final class RecoveryCoordinator {
                 state.wallClockMillis(), getOperatorTime(state.timestamp()), getOperatorTime(now));
         clockErrorsMillis.put(nodeId, state.wallClockMillis() - closestTime);
       }
+    }
+
+    void addConflict(RecoveryMessage.Conflict conflict) {
+      hasConflict |= queryTimestamps.contains(conflict.timestamp());
     }
 
     private Response finishPoll(Placement placement, ArchiveState archive) {
@@ -189,6 +236,7 @@ public final class RecoveryCoordinator {
           });
       if (plan.refoundsControlGroup()) {
         LOGGER.warn("An operator starts {}", plan);
+        startedTimelineId = next.timelineId();
         replication.offerPlacement(next);
         environment.eventLoop().execute(() -> listMemberIds().forEach(replication::sendPlacement));
       }

@@ -515,7 +515,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   /** A group that regrows after a recovery also asks its future voters, if a majority answers. */
-  private @Nullable ClockBounds estimateClockBounds(long now) {
+  @Nullable ClockBounds estimateClockBounds(long now) {
     List<Integer> voters = raft.getMembership().voters();
     ClockBounds bounds =
         voters.size() < target.size() ? host.clockEstimator.estimateBounds(target, now) : null;

@@ -166,7 +166,7 @@ final class ReplicaArchiver implements UploadSource {
     if (!raft.hasLease(now) || findTerm(raft.getCommitIndex()) != raft.getTerm()) {
       return 0;
     }
-    ClockBounds bounds = host.clockEstimator.estimateBounds(raft.getMembership().voters(), now);
+    ClockBounds bounds = replica.estimateClockBounds(now);
     return bounds == null ? 0 : bounds.getEarliestMillis(now);
   }
 

@@ -263,7 +263,8 @@ final class DiskLossTest extends ClusterScenario {
     assertThat(findLeader()).isEmpty();
 
     ReplicationHost source = getNode(2).host;
-    RecoveryMessage.NodeState state = source.answerQuery(new RecoveryMessage.Query(0));
+    RecoveryMessage.NodeState state =
+        source.answerQuery(new RecoveryMessage.Query(0, /* isApplying= */ false));
     Map<Integer, Placement.Recovery> recoveries =
         state.copies().stream()
             .collect(

@@ -11,8 +11,14 @@ final class RecoveryFormats {
           new MessageFormat<>(
               100,
               RecoveryMessage.Query.class,
-              (query, writer) -> writer.writeLong(query.timestamp()),
-              reader -> new RecoveryMessage.Query(reader.readLong())),
+              (query, writer) ->
+                  writer.writeLong(query.timestamp()).writeBoolean(query.isApplying()),
+              reader -> new RecoveryMessage.Query(reader.readLong(), reader.readBoolean())),
+          new MessageFormat<>(
+              103,
+              RecoveryMessage.Conflict.class,
+              (conflict, writer) -> writer.writeLong(conflict.timestamp()),
+              reader -> new RecoveryMessage.Conflict(reader.readLong())),
           new MessageFormat<>(
               101,
               RecoveryMessage.NodeState.class,

@@ -8,8 +8,14 @@ public sealed interface RecoveryMessage extends Message {
    * Asks for a {@link NodeState}.
    *
    * @param timestamp the sender's monotonic time
+   * @param isApplying whether the sender may apply a plan after this poll
    */
-  record Query(long timestamp) implements RecoveryMessage {}
+  record Query(long timestamp, boolean isApplying) implements RecoveryMessage {}
+
+  /**
+   * Refuses the {@link Query} with the same {@code timestamp}, since another node may apply a plan.
+   */
+  record Conflict(long timestamp) implements RecoveryMessage {}
 
   /**
    * Answers the {@link Query} with the same {@code timestamp}.

@@ -134,6 +134,19 @@ class LateCopyTest extends RecoveryScenario {
     assertThat(readCountWithNewClient()).isEqualTo(2);
   }
 
+  @Test
+  void historyWithoutNewEventsYieldsToTheChosenCopy() {
+    startClusterAndCopy();
+    recoverFromNode3(olderCopies);
+    restoreNode1(newerCopies, /* isSnapshot= */ false);
+    startNodes(1, 2);
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    waitUntilReady();
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+  }
+
   private void startClusterAndCopy() {
     startsConsumer = false;
     startCluster();

@@ -1,10 +1,13 @@
 package dev.dockslip.verification.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
@@ -160,6 +163,30 @@ class SoleCopyTest extends RecoveryScenario {
         .singleElement()
         .asString()
         .contains("keeps no diverged copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void concurrentRequestsStartAtMostOneTimeline(int secondNodeId) {
+    startSoleCopy();
+    Request.Recover request =
+        new Request.Recover(
+            List.of(), 0, false, getTrueTime().toEpochMilli(), createOperator().createPlan().id());
+    List<RawConnection> connections =
+        List.of(
+            new RawConnection(cluster, getNode(1)),
+            new RawConnection(cluster, getNode(secondNodeId)));
+    runFor(Duration.ofSeconds(1));
+
+    connections.forEach(connection -> connection.sendRequest(request));
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(connections.stream().flatMap(connection -> connection.getUnreadResponses().stream()))
+        .hasSize(2)
+        .filteredOn(response -> response instanceof Response.RecoveryPlan plan && plan.applied())
+        .hasSizeLessThan(2);
+    recoverCluster();
+    assertThat(readCountWithNewClient()).isOne();
   }
 
   private void startSoleCopy() {

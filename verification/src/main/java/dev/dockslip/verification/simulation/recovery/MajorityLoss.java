@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.recovery;
 
+import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Takes backups, destroys a majority's data, and leaves the nodes for the operator to recover. */
@@ -24,12 +26,19 @@ final class MajorityLoss {
    * @param events what every replica held when the first copies were taken
    * @param simultaneousCopies taken at one instant, so they agree on the placement during a move
    * @param laterCopies each taken at a time of its own
+   * @param snapshots block-level ones of that instant, which only the archive can detect
+   * @param lastIndexes the longest log of each partition in those
    */
   private record Backup(
       Set<String> events,
       Placement placement,
       Map<SimulatedNode, NodeStorage> simultaneousCopies,
-      Map<SimulatedNode, NodeStorage> laterCopies) {}
+      Map<SimulatedNode, NodeStorage> laterCopies,
+      Map<SimulatedNode, NodeStorage> snapshots,
+      Map<Integer, Long> lastIndexes) {}
+
+  /** Exceeds the lag of an archive without faults. */
+  private static final Duration UPLOAD_DURATION = Duration.ofSeconds(5);
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -49,10 +58,13 @@ final class MajorityLoss {
             history.copyRetainedEvents(),
             cluster.findNewestPlacement(),
             new HashMap<>(),
-            new HashMap<>());
+            new HashMap<>(),
+            new HashMap<>(),
+            findMaxIndexes(PartitionStatus::lastIndex));
     backups.add(backup);
     for (SimulatedNode node : cluster.getNodes()) {
       backup.simultaneousCopies().put(node, node.getStorage().copyFiles());
+      backup.snapshots().put(node, node.getStorage().takeSnapshot());
       simulator.schedule(
           simulator.getRandom().nextLong(duration.toNanos()),
           () -> {
@@ -67,7 +79,10 @@ final class MajorityLoss {
   }
 
   /** Stops all nodes, and leaves them ready to start, with empty or restored disks. */
-  void loseData() {
+  void loseData(boolean hasArchive) {
+    if (hasArchive && simulator.drawChance(0.5) && rollBackDisks(backups.getLast())) {
+      return;
+    }
     boolean isPlacementStable = hasNoMovesSince(backups.getLast());
     cluster.getNodes().forEach(SimulatedNode::losePower);
     Set<Integer> lostIds = drawLostNodeIds(backups.getLast().placement());
@@ -80,6 +95,36 @@ final class MajorityLoss {
       simulator.incrementCounter("recovery.full_restores");
       restoreBackup(simulator.drawElement(backups), /* intactShare= */ 0);
     }
+  }
+
+  /** Returns false, and changes no disk, if a partition has moved since {@code backup}. */
+  private boolean rollBackDisks(Backup backup) {
+    cluster.getNodes().forEach(SimulatedNode::resume);
+    simulator.runFor(UPLOAD_DURATION);
+    Map<Integer, Long> commitIndexes = findMaxIndexes(PartitionStatus::commitIndex);
+    simulator.runFor(UPLOAD_DURATION);
+    if (!hasNoMovesSince(backup)) {
+      return false;
+    }
+    simulator.incrementCounter("recovery.undetected_rollbacks");
+    simulator.trace("operator", () -> "roll back all disks");
+    cluster
+        .getNodes()
+        .forEach(node -> node.replaceStorage(Objects.requireNonNull(backup.snapshots().get(node))));
+    history.recordLoss(
+        backup.events(),
+        commitIndexes.keySet().stream()
+            .filter(
+                id ->
+                    commitIndexes.getOrDefault(id, 0L) > backup.lastIndexes().getOrDefault(id, 0L))
+            .collect(Collectors.toSet()));
+    return true;
+  }
+
+  private Map<Integer, Long> findMaxIndexes(Function<PartitionStatus, Long> index) {
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.getStatus().stream())
+        .collect(Collectors.toMap(PartitionStatus::partition, index, Math::max));
   }
 
   private void clearNodes(Set<Integer> lostIds) {

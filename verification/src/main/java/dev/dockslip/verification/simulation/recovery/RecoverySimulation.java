@@ -9,6 +9,7 @@ import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
 import dev.dockslip.verification.simulation.fault.FaultType;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -50,17 +51,20 @@ public final class RecoverySimulation {
   private final RecoveryWorkload workload;
   private final SimulatedCluster cluster;
   private final MajorityLoss majorityLoss;
+  private final boolean hasArchive;
 
   public RecoverySimulation(Simulator simulator, ClusterConfiguration configuration) {
     this.simulator = simulator;
     workload = new RecoveryWorkload(simulator, history);
+    hasArchive = simulator.drawChance(0.4);
     // A short handler timeout would pause keys, which nobody resumes in this run.
     cluster =
         new SimulatedCluster(
             simulator,
             configuration.withNodeSettings(NodeSettings.DEFAULT),
             RecoveryWorkload.createApplication(),
-            workload.createServices());
+            workload.createServices(),
+            hasArchive ? SimulatedArchive.createEmpty(simulator) : null);
     majorityLoss = new MajorityLoss(cluster, history);
   }
 
@@ -76,7 +80,7 @@ public final class RecoverySimulation {
           majorityLoss.takeBackup(LOAD_DURATION);
           runLoad(client);
           process.kill();
-          majorityLoss.loseData();
+          majorityLoss.loseData(hasArchive);
         }
       }
     } catch (TimeoutException timeout) {
@@ -135,13 +139,14 @@ public final class RecoverySimulation {
   /** Runs the command, which a fault can refuse or interrupt at any step. */
   private void attemptRecovery() {
     try {
-      Response.RecoveryPlan plan = new SimulatedOperator(cluster).recover();
+      Response.RecoveryPlan plan = new SimulatedOperator(cluster).ignoreArchive().recover();
       simulator.trace("operator", plan::toString);
       simulator.incrementCounter(
           plan.applied() ? "recovery.applied_under_faults" : "recovery.refused_under_faults");
     } catch (CompletionException failure) {
       if (!(failure.getCause() instanceof DockslipException exception
-          && exception.getReason() == DockslipException.Reason.TIMEOUT)) {
+          && (exception.getReason() == DockslipException.Reason.TIMEOUT
+              || String.valueOf(exception.getMessage()).contains("another node is applying")))) {
         throw failure;
       }
     }
@@ -150,7 +155,7 @@ public final class RecoverySimulation {
   /** Without faults, one run of the command must suffice. */
   private void completeRecovery() {
     simulator.runFor(SETTLING_DURATION);
-    Response.RecoveryPlan plan = new SimulatedOperator(cluster).recover();
+    Response.RecoveryPlan plan = new SimulatedOperator(cluster).ignoreArchive().recover();
     simulator.trace("operator", plan::toString);
     if (!plan.refusals().isEmpty() || (plan.refoundsControlGroup() && !plan.applied())) {
       throw new IllegalStateException("the recovery was not applied: " + plan);

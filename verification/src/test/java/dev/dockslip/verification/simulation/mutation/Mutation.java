@@ -112,6 +112,9 @@ enum Mutation {
   OUTBOX_REUSED_AFTER_RECOVERY(
       Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
+  ARCHIVE_NOT_COMPARED(
+      Rewrite.replaceResult("engine.replication.ArchiveCheck.handleResponse", "holdsEntry", 1),
+      "CallsSuspended"),
   OLDEST_COPY_IS_THE_SOURCE(
       new Rewrite(
           "engine.recovery.RecoveryPlanner.findNewestCopy",
