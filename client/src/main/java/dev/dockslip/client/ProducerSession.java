@@ -34,6 +34,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final SourceTimes sourceTimes = new SourceTimes();
   private long settledPosition;
 
   /** The highest settled position that the cluster is known to have. */
@@ -61,6 +62,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   }
 
   void start() {
+    router.getInputReporter().addProducer(this);
     for (Route route : router.getRoutes()) {
       PartitionSender sender = new PartitionSender(router, route, this, buffer);
       senders.put(route.getPartition(), sender);
@@ -201,6 +203,27 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     }
   }
 
+  /** See {@link Producer#setSourceTime}. Thread-safe. */
+  void setSourceTime(long timeMillis) {
+    sourceTimes.setTime(buffer.getLastPosition(), timeMillis);
+  }
+
+  void reportInputs(InputReport report) {
+    // Whatever waits behind a blocked caller may be for any partition.
+    Long blockedSinceNanos = buffer.takeBlockedSinceNanos();
+    if (blockedSinceNanos != null) {
+      senders
+          .keySet()
+          .forEach(
+              partition -> router.getInputReporter().recordDelay(partition, blockedSinceNanos));
+    }
+    // Read before the queue: an input submitted meanwhile has a higher position.
+    long nextPosition = Math.min(buffer.getLastPosition(), Long.MAX_VALUE - 1) + 1;
+    long oldestPosition =
+        requireNonNull(senders.get(report.query.partition())).reportInputs(report);
+    report.addSourceTime(sourceTimes.findEarliestTime(Math.min(oldestPosition, nextPosition)));
+  }
+
   /** Called by a sender after it has completed inputs. */
   void onProgress() {
     if (!flushes.isEmpty()) {
@@ -243,6 +266,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       }
     }
     releaseBlockedInputs(nowNanos);
+    sourceTimes.removeTimesUpTo(settledPosition);
     if (nowNanos - lastBroadcastTimeNanos >= BROADCAST_INTERVAL_NANOS) {
       lastBroadcastTimeNanos = nowNanos;
       broadcastSettledPosition();
@@ -382,6 +406,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private void detachFromRouter() {
     router.getLoop().removeActivity(this);
     router.removeObserver(this);
+    router.getInputReporter().removeProducer(this);
     senders.values().forEach(PartitionSender::stop);
   }
 }

@@ -13,6 +13,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
+import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class ClientConnections implements ConnectionListener {
   private final ControlPlane controlPlane;
   private final RecoveryCoordinator recovery;
   private final Previews previews;
+  private final EventLoop eventLoop;
   private final CallScheduler callScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
@@ -39,7 +41,8 @@ final class ClientConnections implements ConnectionListener {
       ControlPlane controlPlane,
       RecoveryCoordinator recovery,
       CallScheduler callScheduler,
-      Previews previews) {
+      Previews previews,
+      EventLoop eventLoop) {
     this.callScheduler = callScheduler;
     this.nodeId = nodeId;
     this.application = application;
@@ -47,6 +50,7 @@ final class ClientConnections implements ConnectionListener {
     this.controlPlane = controlPlane;
     this.recovery = recovery;
     this.previews = previews;
+    this.eventLoop = eventLoop;
   }
 
   @Override
@@ -75,6 +79,11 @@ final class ClientConnections implements ConnectionListener {
             "expected a request, found " + frame.message().getClass().getSimpleName());
       }
       Caller caller = new Caller(session, frame.requestId());
+      if (request instanceof Request.ReportInputs report) {
+        session
+            .getClientClock()
+            .addSample(report.queryNanos(), report.reportNanos(), eventLoop.getNanoTime());
+      }
       switch (request) {
         case Request.ToPartition partitionRequest -> {
           Response.Failure refusal = DeletionGuard.findRefusal(application, request);
@@ -84,7 +93,10 @@ final class ClientConnections implements ConnectionListener {
             caller.respond(refusal);
           }
         }
-        case Request.Ping _ -> caller.respond(new Response.Done());
+        case Request.Ping ping -> {
+          session.getClientClock().addSample(ping.clientNanos(), eventLoop.getNanoTime());
+          caller.respond(new Response.Done());
+        }
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);

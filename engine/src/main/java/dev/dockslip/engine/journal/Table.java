@@ -55,8 +55,12 @@ public enum Table {
   CALL_HANDOVER(19),
   /** Key: the long runs of its open invocation that have started and not ended. */
   UNFINISHED_RUN_COUNT(21),
+  /** Key: the runs of its open invocation that have ended with an inconclusive violation. */
+  VIOLATION_COUNT(35),
   /** The key of a backlog row, index: a key that owns part of that row. */
   BACKLOG_SAMPLE(24),
+  /** Client id: a client that may hold input, for which timers wait. */
+  KNOWN_CLIENT(40),
 
   /** One row, while calls are suspended: what a recovery or a restore has lost. */
   RECOVERY_LOSS(50);

@@ -8,7 +8,6 @@ import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.history.RecentRecordIndex;
-import dev.dockslip.engine.input.Announcements;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.input.InboxQuota;
 import dev.dockslip.engine.input.InputAdmission;
@@ -24,7 +23,6 @@ import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.invocation.Quarantine;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyQueries;
@@ -36,11 +34,9 @@ import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.recovery.RecoveryLoss;
-import dev.dockslip.engine.scheduler.InboxSpill;
-import dev.dockslip.engine.scheduler.RunCostMeter;
 import dev.dockslip.engine.scheduler.RunnableKeys;
-import dev.dockslip.engine.scheduler.SpillBudget;
 import dev.dockslip.engine.scheduler.WorkShares;
+import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.OverdueTimers;
 import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.Placement;
@@ -48,6 +44,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,8 +71,6 @@ public final class PartitionProcessor {
 
   private static final int STEPS_PER_TURN = 64;
 
-  private static final int SPILL_STEPS_PER_TURN = 4096;
-
   /** The lateness from which due timers get most of the partition's time, which delays input. */
   private static final long PRIORITY_LATENESS_MILLIS = 1000;
 
@@ -88,6 +83,7 @@ public final class PartitionProcessor {
   private final Journal journal;
   private final LeaderClock clock;
   private final KeyLoader keyLoader;
+  private final KnownClients clients;
   private final TimerIndex timers;
   private final InvocationStarter starter;
   private final RunnableKeys runQueue;
@@ -99,9 +95,6 @@ public final class PartitionProcessor {
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
-  private final SpillBudget spillBudget;
-  private final InboxSpill spill;
-  private final RunCostMeter runCosts = new RunCostMeter();
   private final Subscriptions subscriptions;
   private final RequestRouter router;
   private final WorkShares.Share dueTimerShare;
@@ -121,7 +114,6 @@ public final class PartitionProcessor {
   private boolean areHandlersStopped;
 
   private int roundStepCount;
-  private long runStartNanos;
   private long lastTickNanos;
   private long nextSampleNanos;
 
@@ -138,30 +130,20 @@ public final class PartitionProcessor {
     long previousTime = journal.getHeader().time;
     journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
-    clock = new LeaderClock(host, journal.getHeader(), settings.timerGracePeriod());
-    if (clock.isInGracePeriod(clock.getTime())) {
-      journal.markHeaderDirty(); // Passes the grace period on to the next leader.
-    }
+    clock = new LeaderClock(host, journal.getHeader());
     RecoveryLoss.recordInterval(journal, previousRecoveryId, previousTime, clock.getTime());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     keyLoader = new KeyLoader(host);
-    timers = new TimerIndex(journal, keyLoader, settings.limits().pageRowCount());
+    clients = new KnownClients(context);
+    timers = new TimerIndex(context, keyLoader, clients);
     runQueue = new RunnableKeys(context);
     quarantine = new Quarantine(journal, runQueue, clock);
     producers = new ProducerTable(context);
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
     streams = new Streams(context);
-    arrivals =
-        new QueuedArrivals(clock.getTimerTime(clock.getNanoTime()), new Announcements(context));
-    spillBudget = new SpillBudget(context);
-    spill =
-        new InboxSpill(
-            clock,
-            arrivals,
-            spillBudget,
-            () -> runCosts.areHandlersSlow() || !runQueue.canDetachRun());
-    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals);
+    arrivals = new QueuedArrivals(clock.getTimeAt(clock.getNanoTime()));
+    KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
     calls = Calls.resume(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     starter = new InvocationStarter(context, keys, runQueue, timers, arrivals, this::getOutcomes);
@@ -190,8 +172,7 @@ public final class PartitionProcessor {
             starter,
             inboxQuota,
             partitionQuota,
-            arrivals,
-            spill);
+            arrivals);
     subscriptions = new Subscriptions(context, streams);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
@@ -199,6 +180,7 @@ public final class PartitionProcessor {
             context,
             streams,
             admission,
+            clients,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
             new KeyCommands(
@@ -224,21 +206,13 @@ public final class PartitionProcessor {
                     producers::hasSettledResults, producers::deleteSettledResults),
                 WorkShares.Share.ofHousekeeping(
                     producerExpiry::isDue, producerExpiry::scanNextPage)));
-    WorkShares.Share spillShare =
-        new WorkShares.Share(
-            SPILL_STEPS_PER_TURN,
-            () -> spill.isQueueUrgent() && admission.hasWork(),
-            admission::admitNext);
     WorkShares.Share urgentKeyShare =
         new WorkShares.Share(
             2 * STEPS_PER_TURN,
             runQueue::hasUrgentKeys,
-            () -> startWaitingInput(runQueue.removeFirstUrgent()));
-    dueTimerShare =
-        new WorkShares.Share(
-            STEPS_PER_TURN,
-            () -> timers.getCurrentCursor().hasHint(),
-            () -> starter.startTimer(timers.getCurrentCursor()));
+            () -> starter.startWaitingInput(runQueue.removeFirstUrgent()));
+    dueTimerShare = createTimerShare(timers::getCurrentCursor);
+    WorkShares.Share waitingTimerShare = createTimerShare(timers::getWaitingCursor);
     WorkShares.Share timeoutShare =
         new WorkShares.Share(
             STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
@@ -251,23 +225,28 @@ public final class PartitionProcessor {
                 housekeepingShare));
     timerShares =
         new WorkShares(
-            List.of(spillShare, urgentKeyShare, dueTimerShare, timeoutShare, housekeepingShare));
-    // Waiting inputs get more steps than new ones, so that a hot key's inbox drains under any load.
+            List.of(
+                urgentKeyShare, dueTimerShare, waitingTimerShare, timeoutShare, housekeepingShare));
+    // Admission pauses while it owes runs, so that the inboxes of runnable keys drain under any
+    // load.
     shares =
         new WorkShares(
             List.of(
                 new WorkShares.Share(
                     2 * STEPS_PER_TURN,
                     () -> !runQueue.isEmpty(),
-                    () -> startWaitingInput(runQueue.removeFirst())),
+                    () -> starter.startWaitingInput(runQueue.removeFirst())),
                 new WorkShares.Share(
                     2 * STEPS_PER_TURN,
                     runQueue::hasExpeditedKeys,
-                    () -> startWaitingInput(runQueue.removeFirstExpedited())),
-                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
-                spillShare,
+                    () -> starter.startWaitingInput(runQueue.removeFirstExpedited())),
+                new WorkShares.Share(
+                    STEPS_PER_TURN,
+                    () -> runQueue.getOwedRunCount() < 2 * STEPS_PER_TURN && admission.hasWork(),
+                    admission::admitNext),
                 urgentKeyShare,
                 dueTimerShare,
+                waitingTimerShare,
                 timeoutShare,
                 housekeepingShare,
                 new WorkShares.Share(
@@ -289,12 +268,6 @@ public final class PartitionProcessor {
     router.routeRequest(caller, request, arrivalNanos, byteCount);
   }
 
-  /** Takes an event that found the queue full, or returns false if it has to be refused. */
-  public boolean offerExcessEvent(
-      Caller caller, Request.SubmitEvent event, long arrivalNanos, int byteCount) {
-    return admission.offerExcessEvent(caller, event, arrivalNanos, byteCount);
-  }
-
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
     streams.getOutboxById(route.outboxId()).onResponse(nodeId, response);
@@ -309,10 +282,11 @@ public final class PartitionProcessor {
    * Keeps a pause of this node from firing timers before waiting inputs, and from timing out runs.
    */
   public void recordPause(long startNanos, long endNanos) {
-    if (clock.recordPause(startNanos, endNanos)) {
+    boolean isOutage = clock.recordPause(endNanos - startNanos);
+    clients.recordPause(endNanos - startNanos);
+    if (isOutage) {
       timers.reopenCursors();
       overdueTimers = new OverdueTimers(context, timers, starter);
-      journal.markHeaderDirty();
     }
     for (Execution run : runQueue.getDetachedRuns()) {
       if (run.startNanos != null) {
@@ -324,19 +298,13 @@ public final class PartitionProcessor {
   /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
   public void beginRound(long handledNanos) {
     clock.update();
-    long handledTime = clock.getTimerTime(handledNanos);
+    long handledTime = clock.getTimeAt(handledNanos);
     arrivals.advanceHandledTime(handledTime);
+    clients.update(handledNanos, handledTime, arrivals.getOldestTime());
     timers.setHorizon(
         Math.clamp(
             arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
     runQueue.loadInheritedUrgentKeys();
-    boolean isRunQueueEmpty = runQueue.isEmpty() && !runQueue.hasExpeditedKeys();
-    spillBudget.updateBlockedBytes(
-        isRunQueueEmpty && !runQueue.hasUrgentKeys() && runQueue.canDetachRun());
-    spill.update(admission.getWaitNanos());
-    if (isRunQueueEmpty) {
-      spill.clearSpilledInputs();
-    }
     // The keys of due timers join those of the new inputs.
     timers.getCurrentCursor().hasHint();
     keyLoader.startBatch();
@@ -362,7 +330,6 @@ public final class PartitionProcessor {
       if (run != null) {
         quarantine.prepareRun(run);
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
-        runStartNanos = context.host().getNanoTime();
         return run;
       }
     }
@@ -371,9 +338,7 @@ public final class PartitionProcessor {
 
   /** Records the result of a run, unless the run was abandoned. */
   public void completeRun(Execution run) {
-    long runEndNanos = context.host().getNanoTime();
     recorder.recordResult(run);
-    runCosts.addRun(runEndNanos - runStartNanos, context.host().getNanoTime() - runEndNanos);
   }
 
   /** Takes the result of a detached run, which is recorded in turn with other work. */
@@ -392,9 +357,10 @@ public final class PartitionProcessor {
     producers.flush();
     streams.flush();
     recorder.flushCounts();
+    clients.sendQueries();
     if (journal.hasOpenEntry()) {
       timers.saveProgress();
-      context.host().propose(clock.sealEntry(journal, arrivals));
+      context.host().propose(journal.sealEntry());
     }
   }
 
@@ -449,6 +415,11 @@ public final class PartitionProcessor {
     context.host().getMetrics().removeLeaderSample(context.partition());
   }
 
+  private WorkShares.Share createTimerShare(Supplier<TimerIndex.Cursor> cursor) {
+    return new WorkShares.Share(
+        STEPS_PER_TURN, () -> cursor.get().hasHint(), () -> starter.startTimer(cursor.get()));
+  }
+
   private InputOutcomes getOutcomes(Trigger.Event event) {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
   }
@@ -472,11 +443,6 @@ public final class PartitionProcessor {
     return runQueue.canDetachReservedRun() ? timerShares : housekeeping;
   }
 
-  private @Nullable Execution startWaitingInput(KeyId keyId) {
-    spill.countStartedInput();
-    return starter.startWaitingInput(keyId);
-  }
-
   private boolean isRoundFull() {
     return roundStepCount >= context.limits().maxRoundStepCount()
         || isEntryFull()
@@ -488,7 +454,6 @@ public final class PartitionProcessor {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     overdueTimers.tick(nowNanos);
-    arrivals.getAnnouncements().expireProducers(timers.getHorizon());
     recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

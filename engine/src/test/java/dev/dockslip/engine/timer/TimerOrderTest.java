@@ -9,22 +9,17 @@ import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.invocation.Execution;
-import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
-import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timers and timeouts of a partition that has a backlog. */
 class TimerOrderTest {
@@ -51,11 +46,11 @@ class TimerOrderTest {
   void queuedInputOfAnotherKeyDoesNotLetARedriveOvertakeATimer() {
     redriveAfterDueTime("other");
 
-    assertThat(triggers).containsExactly("fail", "arm", "timer", "fail");
+    assertThat(triggers).containsExactly("fail", "arm", "incomplete timer", "fail");
   }
 
   @Test
-  void inputThatWasQueuedAtAHandoverPrecedesALaterTimer() {
+  void messageThatWasQueuedAtAHandoverLowersTheWatermark() {
     processEvent("driver", "arm");
     submitBacklog(1_000);
     submitEvent("driver", "cancel");
@@ -67,7 +62,19 @@ class TimerOrderTest {
     leader = fixture.createSuccessor(new Handler());
     processEvent("driver", "cancel");
 
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertThat(triggers).containsExactly("arm", "incomplete timer", "cancel");
+  }
+
+  @Test
+  void outageWithoutTimersCausesNoTimerLag() {
+    processEvent("driver", "work");
+    fixture.nowNanos += Duration.ofMinutes(1).toNanos();
+    leader = fixture.createSuccessor(new Handler());
+
+    fixture.handleRequest(leader, new Request.GetPartitionStatus(0));
+    fixture.runUntilIdle(leader);
+
+    assertThat(((Response.PartitionStatus) fixture.responses.getLast()).timerLagMillis()).isZero();
   }
 
   @Test
@@ -117,12 +124,19 @@ class TimerOrderTest {
   }
 
   @Test
-  void queuedInputsOfOtherKeysDoNotDelayATimerBehindAnEarlierInput() {
+  void timerBehindAnEarlierInputWaitsForNoLaterOne() {
     processEvent("driver", "arm");
     submitBacklog(5_000);
     submitEvent("driver", "work");
+    submitBacklog(5_000);
+    while (!triggers.contains("work")) {
+      fixture.runRound(leader);
+    }
 
-    assertTimerIsTimely("arm", "work", "timer");
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(triggers).containsExactly("arm", "work", "timer");
+    assertThat(leader.getQueuedInputBytes()).isPositive();
   }
 
   @Test
@@ -141,66 +155,11 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     submitBacklog(5_000);
     fixture.submitEvent(leader, "driver", /* idempotencyKey= */ "", "cancel".getBytes(UTF_8));
-
-    assertTimerIsTimely("arm", "timer");
-  }
-
-  @Test
-  void spilledInputsCountAsQueuedUntilTheyHaveRun() {
-    processEvent("driver", "arm");
-    submitBacklog(5_000);
-    submitEvent("driver", "work");
-    long queuedBytes = leader.getQueuedInputBytes();
-
-    while (!triggers.contains("timer")) {
-      fixture.runRound(leader);
-    }
-    assertThat(leader.getQueuedInputBytes()).isGreaterThan(queuedBytes / 2);
     fixture.runUntilIdle(leader);
-    assertThat(leader.getQueuedInputBytes()).isZero();
-  }
 
-  @Test
-  void expeditedKeyThatAScanQueuesAgainHasOneRunAtATime() {
-    processEvent("driver", "arm");
-    // These keys exceed the memory of the run queue, which therefore scans the runnable keys.
-    submitBacklog(13_000);
-    submitEvent("driver", "work");
-    while (!triggers.contains("timer")) {
-      fixture.runRound(leader);
-    }
-    List<String> runningKeys = new ArrayList<>();
+    runFor(Duration.ofSeconds(2));
 
-    for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
-      leader.beginRound(fixture.nowNanos);
-      for (Execution run; (run = leader.startNextRun()) != null; ) {
-        runningKeys.add(run.getKey());
-        leader.detachRun(run);
-      }
-      fixture.finishRound(leader);
-    }
-
-    assertThat(runningKeys).isNotEmpty().doesNotHaveDuplicates();
-  }
-
-  @Test
-  void inputsOfFastHandlersRunInsteadOfBeingSpilled() {
-    fixture.nanosPerClockReading = Duration.ofMillis(1).toNanos() / 10;
-    processEvent("fast driver", "arm");
-    for (int index = 0; index < 5_000; index++) {
-      submitEvent("fast" + index, "work");
-    }
-    submitEvent("fast driver", "cancel");
-    long maxInboxBytes = 0;
-
-    while (leader.hasWork()) {
-      fixture.runRound(leader);
-      maxInboxBytes =
-          Math.max(maxInboxBytes, fixture.journal.getHeader().backlogParts.getBytes(Table.INBOX));
-    }
-
-    assertThat(Duration.ofNanos(fixture.nowNanos)).isGreaterThan(TIMER_DELAY.plusSeconds(1));
-    assertThat(maxInboxBytes).as("size of the spilled inputs").isZero();
+    assertThat(triggers).containsExactly("arm", "timer");
   }
 
   @Test
@@ -279,11 +238,11 @@ class TimerOrderTest {
       fixture.runUntilIdle(leader);
     }
 
-    assertTimerIsTimely("arm", "timer");
+    assertTimerIsTimely("arm", "incomplete timer");
   }
 
   @Test
-  void inputThatArrivesDuringAShortPausePrecedesALaterTimer() {
+  void shortPauseLowersTheWatermark() {
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.minusMillis(200).toNanos();
 
@@ -292,7 +251,7 @@ class TimerOrderTest {
     processEvent("driver", "cancel");
     runFor(TIMER_DELAY);
 
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertThat(triggers).containsExactly("arm", "incomplete timer", "cancel");
   }
 
   @Test
@@ -301,38 +260,11 @@ class TimerOrderTest {
       processEvent("fast" + index, "arm slow");
     }
     pauseLeader(Duration.ofMinutes(1));
-    runFor(NodeSettings.DEFAULT.timerGracePeriod());
 
     processEvent("driver", "arm");
     runFor(TIMER_DELAY);
 
-    assertTimerIsTimely("arm", "timer");
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 150_000})
-  void slowHandlersDoNotKeepAResendFromEndingInTheGracePeriod(long nanosPerClockReading) {
-    fixture.nanosPerClockReading = nanosPerClockReading;
-    processEvent("driver", "arm");
-    fixture.leaderlessNanos = Duration.ofSeconds(30).toNanos();
-    fixture.nowNanos += fixture.leaderlessNanos;
-    leader = fixture.createSuccessor(new Handler());
-
-    fixture.handleRequest(
-        leader, new Request.OpenProducer(0, "gateway", 0, 1, /* ephemeral= */ false));
-
-    // A producer sends its next batch once the previous one is answered.
-    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
-      submitBatch(batchIndex, 500);
-      while (fixture.responses.stream().filter(Response.Produced.class::isInstance).count()
-          <= batchIndex) {
-        fixture.runRound(leader);
-      }
-    }
-    processEvent("driver", "cancel");
-    runFor(TIMER_DELAY);
-
-    assertThat(triggers).containsExactly("arm", "cancel");
+    assertTimerIsTimely("arm", "incomplete timer");
   }
 
   @Test
@@ -414,18 +346,6 @@ class TimerOrderTest {
     }
   }
 
-  private void submitBatch(int batchIndex, int inputCount) {
-    long previousPosition = (long) batchIndex * inputCount;
-    List<Input> inputs =
-        LongStream.rangeClosed(previousPosition + 1, previousPosition + inputCount)
-            .mapToObj(
-                position ->
-                    new Input(position, "item", "other" + position, "work".getBytes(UTF_8), null))
-            .toList();
-    fixture.handleRequest(
-        leader, new Request.Produce(0, "gateway", 1, previousPosition, 0, inputs));
-  }
-
   private void submitEvent(String key, String event) {
     fixture.submitEvent(leader, key, "id" + eventCount++, event.getBytes(UTF_8));
   }
@@ -461,7 +381,7 @@ class TimerOrderTest {
 
     @Override
     public void onTimer(Context context, FiredTimer timer) {
-      recordRun(context, "timer");
+      recordRun(context, timer.hasCompleteInputs() ? "timer" : "incomplete timer");
       if (timer.name().equals("slow")) {
         fixture.nowNanos += RUN_DURATION.toNanos();
       }
