@@ -98,15 +98,8 @@ public final class ValueClasses {
     for (Declaration declaration : check.declarations) {
       try {
         classes.addAll(check.checkDeclaration(declaration));
-      } catch (LinkageError | TypeNotPresentException failure) {
-        // A node could not load it either, so it matters only if the API gets it directly.
-        if (declaration.method.startsWith(API_PREFIX)) {
-          check.findings.add(
-              new Finding(
-                  declaration.literal.displayName(),
-                  Problem.UNSUPPORTED,
-                  "it cannot be loaded: " + failure));
-        }
+      } catch (LinkageError | TypeNotPresentException _) {
+        // A node cannot load the class from these jars either, so it has stored no value of it.
       }
     }
     return new Report(
