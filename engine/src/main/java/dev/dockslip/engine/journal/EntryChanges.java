@@ -1,16 +1,23 @@
 package dev.dockslip.engine.journal;
 
+import java.util.List;
+
 /** Tells the commands whose loss matters from those that only a change of leader writes. */
 public final class EntryChanges {
   private static final byte[] HEADER_KEY = PartitionHeader.getRowKey();
-  private static final byte[] HANDOVER_PREFIX = Table.CALL_HANDOVER.getPrefix();
-  private static final byte[] CLIENT_PREFIX = Table.KNOWN_CLIENT.getPrefix();
+
+  /** The tables that a recovery does not need, or writes again. */
+  private static final List<byte[]> DISPENSABLE_PREFIXES =
+      List.of(
+          Table.CALL_HANDOVER.getPrefix(),
+          Table.KNOWN_CLIENT.getPrefix(),
+          Table.RECOVERY_LOSS.getPrefix());
 
   private EntryChanges() {}
 
   /**
    * Returns the time in the header that {@code command} writes, or -1 if it changes no other row
-   * than those of a handover or of known clients, which a recovery does not need.
+   * that a recovery needs.
    */
   public static long findChangeTime(byte[] command) {
     long time = 0;
@@ -20,8 +27,8 @@ public final class EntryChanges {
           && cursor.hasKeyPrefix(HEADER_KEY)
           && cursor.copyKey().length == HEADER_KEY.length) {
         time = PartitionHeader.decode(cursor.copyValue()).time;
-      } else {
-        hasChange |= !cursor.hasKeyPrefix(HANDOVER_PREFIX) && !cursor.hasKeyPrefix(CLIENT_PREFIX);
+      } else if (!hasChange) {
+        hasChange = DISPENSABLE_PREFIXES.stream().noneMatch(cursor::hasKeyPrefix);
       }
     }
     return hasChange ? time : -1;
