@@ -372,11 +372,13 @@ final class PartitionSender implements Route.Observer {
                 ? session.getToken()
                 : PositionToken.NONE);
     long sendTimeNanos = lastSendTimeNanos;
+    int unansweredCount = ledger.countUnansweredInputs();
     route.send(
         request,
         response -> {
           if (response instanceof Response.Produced produced && !batch.isQuery()) {
-            window.applyCredit(produced.credit(), loop.getNanoTime() - sendTimeNanos);
+            window.applyCredit(
+                produced.credit(), loop.getNanoTime() - sendTimeNanos, unansweredCount);
           }
           handleResponse(batch, request, previousAccepted, response);
         });

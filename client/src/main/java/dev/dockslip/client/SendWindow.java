@@ -15,6 +15,12 @@ final class SendWindow {
 
   private static final int MAX_BATCH_COUNT = 16;
 
+  /**
+   * A longer response time outside the leader's queue is a queue elsewhere, as in a client that is
+   * short of CPU time. The leader's queries wait there too, and the client would seem silent.
+   */
+  private static final long MAX_PATH_NANOS = 1_000_000_000;
+
   private final Route route;
   private int inputCount;
   private int batchCount = MIN_BATCH_COUNT;
@@ -30,8 +36,11 @@ final class SendWindow {
     setInputCount(INITIAL_INPUT_COUNT);
   }
 
-  /** Applies the credit of an answer that took {@code responseNanos}. */
-  void applyCredit(Credit credit, long responseNanos) {
+  /**
+   * Applies the credit of an answer that took {@code responseNanos}, to a batch with which {@code
+   * unansweredCount} inputs were in flight.
+   */
+  void applyCredit(Credit credit, long responseNanos, int unansweredCount) {
     if (credit.inputIntervalNanos() == 0) {
       setInputCount(Integer.MAX_VALUE);
       return;
@@ -47,7 +56,14 @@ final class SendWindow {
     // Small batches on an idle partition understate its capacity, so only a queue lowers the
     // window.
     boolean isQueueLong = credit.queueNanos() > credit.targetQueueNanos();
-    setInputCount(isQueueLong ? grantedCount : Math.max(inputCount, grantedCount));
+    long pathNanos = Math.max(1, responseNanos - credit.queueNanos());
+    int maxCount =
+        clamp(
+            unansweredCount * MAX_PATH_NANOS / pathNanos,
+            pathNanos > MAX_PATH_NANOS ? INITIAL_INPUT_COUNT : inputCount,
+            Integer.MAX_VALUE);
+    setInputCount(
+        Math.min(maxCount, isQueueLong ? grantedCount : Math.max(inputCount, grantedCount)));
   }
 
   /** Returns the number of batches into which the window is divided. */
