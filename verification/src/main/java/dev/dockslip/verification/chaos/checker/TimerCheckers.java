@@ -207,8 +207,21 @@ final class TimerCheckers {
     long submitUs = history.inputs().get(event.getInvocation().inputId()).submitUs();
     long nowUs = event.getInvocation().nowMs() * 1000;
     return submitUs - CLOCK_UNCERTAINTY_US > dueTimeUs
-        && (Math.min(submitUs, nowUs) - FAULT_CLOCK_UNCERTAINTY_US > dueTimeUs
+        && (Math.min(
+                        submitUs
+                            - findClockErrorUs(history, new Interval(submitUs, event.timeUs())),
+                        nowUs)
+                    - FAULT_CLOCK_UNCERTAINTY_US
+                > dueTimeUs
             || history.isHealthyDuring(new Interval(dueTimeUs, event.timeUs())));
+  }
+
+  private static long findClockErrorUs(History history, Interval interval) {
+    return history.clockErrors().stream()
+        .filter(error -> error.interval().overlaps(interval))
+        .mapToLong(History.ClockError::offsetUs)
+        .max()
+        .orElse(0);
   }
 
   private static long computeRequestedTimeUs(Input input) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param finalStates the state of each key that had an input or invocation, after the run
  * @param faults the times during which the cluster was not healthy
  * @param catchUps the times after faults during which the producer or the consumer had a backlog
+ * @param clockErrors the times during which no majority of correct clocks was certain
  * @param repairs the history of each key that an operator repairs
  * @param clockToleranceUs how far a correct node's clock may differ from the recorder's
  */
@@ -34,6 +35,7 @@ public record History(
     Map<Integer, Ledger> finalStates,
     List<Interval> faults,
     List<Interval> catchUps,
+    List<ClockError> clockErrors,
     InterfaceHistory interfaces,
     Map<String, RepairHistory> repairs,
     long clockToleranceUs) {
@@ -75,6 +77,9 @@ public record History(
     }
   }
 
+  /** During {@code interval}, the cluster's time may trail the real time by {@code offsetUs}. */
+  public record ClockError(Interval interval, long offsetUs) {}
+
   /** A successful read of a key's state. */
   public record Read(int key, Interval interval, Ledger ledger) {}
 
@@ -91,6 +96,7 @@ public record History(
         new ArrayList<>(),
         new ArrayList<>(),
         new HashMap<>(),
+        new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
         InterfaceHistory.createEmpty(),

@@ -162,6 +162,10 @@ public final class HistoryRecorder {
     history.faults().add(interval);
   }
 
+  public synchronized void recordClockError(History.ClockError error) {
+    history.clockErrors().add(error);
+  }
+
   public synchronized void recordCatchUp(Interval interval) {
     history.catchUps().add(interval);
   }
@@ -262,6 +266,7 @@ public final class HistoryRecorder {
         new HashMap<>(history.finalStates()),
         List.copyOf(history.faults()),
         List.copyOf(history.catchUps()),
+        List.copyOf(history.clockErrors()),
         new InterfaceHistory(
             publishedInputs.createSnapshot(),
             List.copyOf(history.interfaces().forbiddenInputs()),

@@ -2,6 +2,8 @@ package dev.dockslip.verification.chaos.scenario;
 
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.SystemCallFaults;
+import dev.dockslip.verification.chaos.history.History;
+import dev.dockslip.verification.chaos.history.Interval;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +20,7 @@ final class ClockFaults {
   void runScenario() {
     for (int sign : List.of(1, -1)) {
       LocalNode node = context.chooseNode();
-      skewClock(node, LARGE_OFFSET.multipliedBy(sign), () -> context.holdFault(12));
+      offsetClock(node, LARGE_OFFSET.multipliedBy(sign), () -> context.holdFault(12));
       LocalNode peer = context.chooseRandomly(context.cluster().getPeers(node));
       skewClock(
           node,
@@ -35,10 +37,18 @@ final class ClockFaults {
     return Duration.ofSeconds(context.chooseBySize(15, 2));
   }
 
-  /** Offsets the clock of {@code node} during {@code action}. */
+  /** Offsets the clock of {@code node} during {@code action}, which may take another node down. */
   void skewClock(LocalNode node, Duration offset, Runnable action) {
+    Interval interval = offsetClock(node, offset, action);
+    context
+        .run()
+        .getRecorder()
+        .recordClockError(new History.ClockError(interval, offset.abs().toNanos() / 1000));
+  }
+
+  private Interval offsetClock(LocalNode node, Duration offset, Runnable action) {
     SystemCallFaults systemCalls = context.cluster().getSystemCalls();
-    context.injectFault(
+    return context.injectFault(
         "the clock of node " + node.getId() + " is off by " + offset,
         () -> {
           systemCalls.setClockOffset(node, offset);

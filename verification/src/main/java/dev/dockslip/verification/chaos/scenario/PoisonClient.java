@@ -27,7 +27,10 @@ import java.util.stream.IntStream;
  */
 final class PoisonClient {
   /** Exceeds the messages of 2 KiB that fit into the backlog quota of a full run. */
-  private static final long MAX_INBOX_SIZE = 150_000;
+  private static final long MAX_LOOP_EVENT_COUNT = 150_000;
+
+  private static final String LOST_LEADERS_ERROR =
+      "quarantined: java.lang.Error: 3 leaders were lost";
 
   private final DockslipClient client;
   private final Admin admin;
@@ -120,14 +123,20 @@ final class PoisonClient {
     var _ = admin.purgeInbox(KEY_TYPE.name(), key).join();
   }
 
-  void awaitPaused(String key, String expectedError) {
-    // A message loop has to fill its inbox first.
+  /**
+   * Waits until {@code key} is paused with {@code expectedError}.
+   *
+   * @param mayLoseLeaders whether the handler's collections can outlast the election timeout, which
+   *     quarantines its input too
+   */
+  void awaitPaused(String key, String expectedError, boolean mayLoseLeaders) {
+    // Each event of a message loop adds a message, until its inbox is full.
     Progress.awaitCompletion(
         () -> readKey(key).paused(),
-        () -> MAX_INBOX_SIZE - Math.min(MAX_INBOX_SIZE, readKey(key).inboxSize()),
+        () -> Math.max(0, MAX_LOOP_EVENT_COUNT - countEvents(List.of(key))),
         () -> "expected that key " + key + " is paused");
     String error = readKey(key).error();
-    if (!error.contains(expectedError)) {
+    if (!error.contains(expectedError) && !(mayLoseLeaders && error.contains(LOST_LEADERS_ERROR))) {
       throw new IllegalStateException(
           "key %s paused with '%s'; expected '%s'".formatted(key, error, expectedError));
     }

@@ -273,7 +273,11 @@ final class PoisonInputs {
   /** Submits {@code event} to the key that is named after its action. */
   private void requirePause(PoisonEvent event, String expectedError) {
     var _ = client.submitEvent(event.action().name(), event);
-    client.awaitPaused(event.action().name(), expectedError);
+    client.awaitPaused(
+        event.action().name(),
+        expectedError,
+        /* mayLoseLeaders= */ event.action() == Action.ALLOCATE_WITHOUT_BOUND
+            && context.run().getSettings().isShort());
   }
 
   /** Limits the latency of other keys that share the fault's producer, key type or service. */

@@ -292,6 +292,19 @@ class PromiseTest {
   }
 
   @Test
+  void allowsForTheErrorOfAWrongClockOnlyWhileItLasts() {
+    history.faults().add(Interval.ALL);
+    sample.setTimer(0, 2000);
+    sample.nowMs = 4000;
+    sample.processEvent(sample.submitEvent(Operation.CANCEL_TIMER, 0));
+    history.clockErrors().add(new History.ClockError(new Interval(0, 3_000_000), 2_000_000));
+    history.clockErrors().add(new History.ClockError(Interval.ALL, 500_000));
+    assertViolated(Promise.TIMER_ORDER);
+    history.clockErrors().add(new History.ClockError(Interval.ALL, 2_000_000));
+    assertViolated();
+  }
+
+  @Test
   void detectsTimerThatOvertakesABufferedInputUnlessFaultOverlaps() {
     sample.watermarkMs = 0;
     overtakeBufferedInput();

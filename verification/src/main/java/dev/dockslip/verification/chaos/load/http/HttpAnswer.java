@@ -8,6 +8,7 @@ import dev.dockslip.verification.chaos.application.Receipt;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,6 +59,7 @@ record HttpAnswer(int status, JsonNode body) {
     Outcome outcome = parseOutcome(body);
     boolean isConflict =
         hasProblem("fenced")
+            || hasProblem("position-conflict")
             || (mayLackPredecessor
                 && (hasProblem("position-gap") || hasProblem("predecessor-missing")));
     boolean isDocumented =
@@ -73,6 +75,23 @@ record HttpAnswer(int status, JsonNode body) {
       throw new IllegalStateException("the status does not fit the outcome in " + this);
     }
     return outcome;
+  }
+
+  /**
+   * Checks the answer to a batch in which exactly {@code replacedLines} hold other events under
+   * used positions.
+   *
+   * @throws IllegalStateException if it accepts such a line, or reports a conflict for any other
+   */
+  void checkConflicts(Set<Integer> replacedLines) {
+    List<Integer> conflictingLines =
+        body.path("conflicting_lines").valueStream().map(JsonNode::asInt).toList();
+    if ((status == 200 && !replacedLines.isEmpty())
+        || hasProblem("position-conflict") == conflictingLines.isEmpty()
+        || !replacedLines.containsAll(conflictingLines)) {
+      throw new IllegalStateException(
+          "the lines %s reuse positions, and the answer is %s".formatted(replacedLines, this));
+    }
   }
 
   static <T> T decodeValue(JsonNode value, Codec<T> codec) {

@@ -12,7 +12,9 @@ import dev.dockslip.verification.chaos.history.RunClock;
 import dev.dockslip.verification.chaos.load.EventSequence;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -45,8 +47,11 @@ public final class HttpBatchSender {
   private int durableCount;
   private long previousStartUs = RunClock.getTimeUs();
 
-  /** The events from {@code firstIndex} to {@code endIndex}, exclusive. */
-  private record Batch(int firstIndex, int endIndex) {}
+  /**
+   * The events from {@code firstIndex} to {@code endIndex}, exclusive, except for the {@code
+   * replacedLines}, which count from 1.
+   */
+  private record Batch(int firstIndex, int endIndex, Set<Integer> replacedLines) {}
 
   public HttpBatchSender(
       HttpCluster http, EventSequence sequence, HistoryRecorder recorder, RandomGenerator random) {
@@ -96,10 +101,18 @@ public final class HttpBatchSender {
     List<Batch> batches = new ArrayList<>();
     int firstIndex = durableCount - overlapCount;
     for (int endIndex : endIndexes) {
-      batches.add(new Batch(firstIndex, endIndex));
+      batches.add(new Batch(firstIndex, endIndex, chooseReplacedLines(durableCount - firstIndex)));
       firstIndex = endIndex;
     }
     return batches;
+  }
+
+  /** Half of the overlapping batches are true resends. */
+  private Set<Integer> chooseReplacedLines(int overlapCount) {
+    return IntStream.rangeClosed(1, random.nextBoolean() ? overlapCount : 0)
+        .filter(_ -> random.nextBoolean())
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether all events are durable. */
@@ -109,6 +122,7 @@ public final class HttpBatchSender {
     for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
       Batch batch = batches.get(batchIndex);
       HttpAnswer answer = answers.get(batchIndex);
+      answer.checkConflicts(batch.replacedLines());
       boolean followsFailure = batch.firstIndex() > durableCount;
       for (int index = Math.max(durableCount, batch.firstIndex());
           index < batch.endIndex();
@@ -129,7 +143,7 @@ public final class HttpBatchSender {
   private HttpCall createCall(Batch batch) {
     StringBuilder lines = new StringBuilder();
     for (int index = batch.firstIndex(); index < batch.endIndex(); index++) {
-      boolean isReplaced = index < durableCount && random.nextBoolean();
+      boolean isReplaced = batch.replacedLines().contains(index - batch.firstIndex() + 1);
       lines.append(
           formatLine(index, isReplaced ? sequence.createForbiddenEvent() : events.get(index)));
     }

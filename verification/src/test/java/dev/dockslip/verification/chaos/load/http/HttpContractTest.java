@@ -97,6 +97,24 @@ class HttpContractTest {
   }
 
   @Test
+  void detectsAcceptedBatchThatReusesPositions() {
+    startServer(_ -> new Response(200, "{'outcome':'processed','duplicate_count':0,'results':[]}"));
+    var sender = new HttpBatchSender(http, sequence, recorder, random);
+    assertReported(() -> sender.sendEvents(1), "reuse positions");
+  }
+
+  @Test
+  void detectsConflictOfAnUnusedPosition() {
+    startServer(
+        _ ->
+            new Response(
+                409,
+                "{'type':'urn:dockslip:problem:position-conflict','outcome':'not_applied','conflicting_lines':[1]}"));
+    var sender = new HttpBatchSender(http, sequence, recorder, random);
+    assertReported(() -> sender.sendEvents(1), "the lines [] reuse positions");
+  }
+
+  @Test
   void detectsSupersededCursorThatFetches() {
     startServer(
         _ ->
