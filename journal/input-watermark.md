@@ -51,6 +51,13 @@ it waits. `TimerBurstTest` has that case, with 20 lagging clients.
   firing reads the submit times in its inbox (`HealthyWatermarkTest`).
 - **The watermark can use strict lower bounds.** Then an input just after the due time may always be from just before it. It now shares the submit
   time's upper bound if the clock samples are within 50 ms.
+- **A client that does not answer for 3 s is cut off.** On a machine with a load average of 140 to 250 on 32 cores, the full `operator` scenario had 65,363
+  violations of `TIMER_ORDER`. The nodes' logs showed the live client as silent every few seconds. Its event loop got a fifth of a core, and the queries
+  waited behind seconds of acknowledgements, because [credit](credit.md) took that queue for a long round trip and raised the window. The window now keeps
+  the response time outside the leader's queue at 1 s, and the same seed had 4 violations. Counting the silence from the unanswered query, instead of
+  from the last answered one, had not been enough by itself. A first limit applied at any response time, and slowed bursts on a healthy cluster (`CreditTest`).
+- **Receipts show all of a key's inputs.** A dead letter leaves none, but a timer can wait for it or be fired by it. The checker now allows for that, and
+  for a timer that waited for a buffered input until another sender fired it.
 
 ## What cannot be fixed
 

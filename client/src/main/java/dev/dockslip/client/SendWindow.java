@@ -56,12 +56,15 @@ final class SendWindow {
     // Small batches on an idle partition understate its capacity, so only a queue lowers the
     // window.
     boolean isQueueLong = credit.queueNanos() > credit.targetQueueNanos();
-    long pathNanos = Math.max(1, responseNanos - credit.queueNanos());
+    long pathNanos = responseNanos - credit.queueNanos();
+    // The limit starts at half of that time, so that the window settles instead of jumping back.
     int maxCount =
-        clamp(
-            unansweredCount * MAX_PATH_NANOS / pathNanos,
-            pathNanos > MAX_PATH_NANOS ? INITIAL_INPUT_COUNT : inputCount,
-            Integer.MAX_VALUE);
+        pathNanos < MAX_PATH_NANOS / 2
+            ? Integer.MAX_VALUE
+            : clamp(
+                unansweredCount * MAX_PATH_NANOS / pathNanos,
+                INITIAL_INPUT_COUNT,
+                Integer.MAX_VALUE);
     setInputCount(
         Math.min(maxCount, isQueueLong ? grantedCount : Math.max(inputCount, grantedCount)));
   }

@@ -14,6 +14,8 @@ import dev.dockslip.verification.chaos.history.Interval;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Replays each key's timer operations on a model, and compares the firings with it. */
 final class TimerCheckers {
@@ -48,6 +50,44 @@ final class TimerCheckers {
         firstUs = Math.min(firstUs, getDueTimeUs(invocation));
       }
       return firstUs;
+    }
+  }
+
+  /** The dead letters, which take part in their keys' order without leaving a receipt. */
+  private static final class FailedInputs {
+    private final HistoryIndex index;
+    private final Map<Integer, List<Input>> inputsByKey;
+
+    FailedInputs(HistoryIndex index) {
+      this.index = index;
+      inputsByKey =
+          index.getHistory().deadLetters().stream()
+              .map(index.getHistory().inputs()::get)
+              .collect(Collectors.groupingBy(input -> input.event().key()));
+    }
+
+    /** Returns whether one from before the due time failed at most 5 s before {@code firing}. */
+    boolean mayHaveDelayed(Delivery firing, long dueTimeUs) {
+      long minTimeUs = firing.getInvocation().nowMs() * 1000 - MAX_HEALTHY_LATENESS_US;
+      return findInputs(firing, minTimeUs).anyMatch(input -> input.submitUs() < dueTimeUs);
+    }
+
+    /** Returns whether another source's one may have run between the due time and {@code event}. */
+    boolean mayHaveFired(Delivery event, long dueTimeUs) {
+      History.Source source =
+          index.getHistory().inputs().get(event.getInvocation().inputId()).source();
+      return findInputs(event, dueTimeUs)
+          .anyMatch(input -> !input.source().equals(source) && input.submitUs() < event.timeUs());
+    }
+
+    /** Returns those of the delivery's key that had no outcome before {@code timeUs}. */
+    private Stream<Input> findInputs(Delivery delivery, long timeUs) {
+      return inputsByKey.getOrDefault(delivery.receipt().key(), List.of()).stream()
+          .filter(
+              input -> {
+                Acknowledgement outcome = index.findDurableAcknowledgement(input.event().inputId());
+                return outcome == null || outcome.timeUs() >= timeUs;
+              });
     }
   }
 
@@ -88,7 +128,8 @@ final class TimerCheckers {
    * shows.
    */
   static void checkOrder(HistoryIndex index, Reporter reporter) {
-    index.forEachKey(deliveries -> checkKeyOrder(index, deliveries, reporter));
+    FailedInputs failedInputs = new FailedInputs(index);
+    index.forEachKey(deliveries -> checkKeyOrder(index, deliveries, failedInputs, reporter));
   }
 
   /**
@@ -97,11 +138,12 @@ final class TimerCheckers {
    * backlog, so the invocation's own time counts.
    */
   static void checkDeadlines(HistoryIndex index, Reporter reporter) {
-    index.forEachKey(deliveries -> checkKeyDeadlines(index, deliveries, reporter));
+    FailedInputs failedInputs = new FailedInputs(index);
+    index.forEachKey(deliveries -> checkKeyDeadlines(index, deliveries, failedInputs, reporter));
   }
 
   private static void checkKeyDeadlines(
-      HistoryIndex index, List<Delivery> deliveries, Reporter reporter) {
+      HistoryIndex index, List<Delivery> deliveries, FailedInputs failedInputs, Reporter reporter) {
     History history = index.getHistory();
     long lastSubmitUs = Long.MAX_VALUE;
     long lastEventUs = 0;
@@ -122,6 +164,7 @@ final class TimerCheckers {
             && history.isHealthyDuring(allowed)
             && (invocation.nowMs() * 1000 > allowed.endUs()
                 || history.catchUps().stream().noneMatch(allowed::overlaps))
+            && !failedInputs.mayHaveDelayed(delivery, dueTimeUs)
             && !hasInputBefore(index, deliveries.subList(position, deliveries.size()), dueTimeUs)) {
           reporter.report("a timer fired more than 5 s late", delivery);
         }
@@ -165,7 +208,7 @@ final class TimerCheckers {
   }
 
   private static void checkKeyOrder(
-      HistoryIndex index, List<Delivery> deliveries, Reporter reporter) {
+      HistoryIndex index, List<Delivery> deliveries, FailedInputs failedInputs, Reporter reporter) {
     History history = index.getHistory();
     ArmedTimers timers = new ArmedTimers();
     long lastFiredDueTimeUs = 0;
@@ -197,7 +240,8 @@ final class TimerCheckers {
           long bufferedUs = acknowledgement.bufferedUs();
           if (acknowledgement.timeUs() + history.clockToleranceUs() < lastFiredDueTimeUs
               || (bufferedUs < unforcedDueTimeUs - CLOCK_UNCERTAINTY_US
-                  && history.isHealthyDuring(new Interval(bufferedUs, delivery.timeUs())))) {
+                  && history.isHealthyDuring(new Interval(bufferedUs, delivery.timeUs()))
+                  && !failedInputs.mayHaveFired(delivery, unforcedDueTimeUs))) {
             reporter.report(
                 "an input ran after a timer that was due later, at " + lastFiredDueTimeUs,
                 delivery,
