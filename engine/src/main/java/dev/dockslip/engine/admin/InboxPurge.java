@@ -6,16 +6,12 @@ import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.input.InputOutcomes;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
-import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.RequestException;
-import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
-import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,25 +34,16 @@ public final class InboxPurge {
 
   /**
    * Returns the next page's cursor, or null. An inbox reuses its sequences once it is empty, so
-   * each page requires the key's version, which resuming the key and the last page both change. If
-   * only a call pauses the key, it also requires that call to be unresolved.
+   * each page requires the key's version, which resuming the key and the last page both change.
    */
   @Nullable PurgeCursor purgeInbox(
-      Journal journal, KeyId keyId, long commandId, @Nullable PurgeCursor cursor, PurgePage page) {
+      KeyId keyId, long commandId, @Nullable PurgeCursor cursor, PurgePage page) {
     KeyRow row = keys.load(keyId);
     long version = idempotencyKeys.findLastCommandId(row);
     if (version == KeyCommands.checkCommandId(commandId)) {
       return null;
     }
-    if (cursor != null
-        && (cursor.state() != version
-            || (cursor.position().length > 0
-                && journal.get(
-                        Table.EXPIRED_CALL
-                            .startKey(keyId)
-                            .writeRaw(cursor.position())
-                            .toByteArray())
-                    == null))) {
+    if (cursor != null && cursor.state() != version) {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "another command on key " + keyId + " has interrupted the purge of its inbox");
@@ -66,8 +53,7 @@ public final class InboxPurge {
           ErrorCode.CONFLICT, "pause key " + keyId + " before its inbox is purged");
     }
     if (cursor == null) {
-      PurgeCursor start = PurgeCursor.create(row.inboxTail - 1, version);
-      return row.isSuspended ? start : start.withPosition(findUnresolvedCall(journal, keyId));
+      return PurgeCursor.create(row.inboxTail - 1, version);
     }
 
     while (hasInputUpTo(row, cursor.bound()) && !page.isFull()) {
@@ -108,20 +94,6 @@ public final class InboxPurge {
           .apply(event)
           .reportFinished(keyId, event, invocation, result, /* wasAccepted= */ true);
     }
-  }
-
-  /** Returns the end of the row key of the key's first unresolved call. */
-  private static byte[] findUnresolvedCall(Journal journal, KeyId keyId) {
-    byte[] prefix = Table.EXPIRED_CALL.startKey(keyId).toByteArray();
-    ByteWriter suffix = new ByteWriter();
-    journal.scan(
-        prefix,
-        prefix,
-        (rowKey, _) -> {
-          suffix.writeRaw(Arrays.copyOfRange(rowKey, prefix.length, rowKey.length));
-          return false;
-        });
-    return suffix.toByteArray();
   }
 
   private static boolean hasInputUpTo(KeyRow row, long sequence) {

@@ -16,6 +16,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.CommandResult;
 import java.util.List;
+import java.util.UUID;
 
 /** Carries out operators' commands on keys. They commit like any other write. */
 public final class KeyCommands {
@@ -84,6 +85,16 @@ public final class KeyCommands {
       idempotencyKeys.putLastCommandId(keyId, request.commandId());
     }
     return CommandResult.APPLIED;
+  }
+
+  /**
+   * Resolves a call. That can resume the key, so it changes the key's version like any command. A
+   * call is resolved once, so its id serves as the command's.
+   */
+  public void resolveCall(KeyId keyId, Request.ResolveCall request) {
+    callResults.resolveCall(keyId, request);
+    long callIdBits = UUID.fromString(request.callId()).getMostSignificantBits();
+    idempotencyKeys.putLastCommandId(keyId, (callIdBits >>> 1) | 1);
   }
 
   private void pauseKey(KeyRow row) {

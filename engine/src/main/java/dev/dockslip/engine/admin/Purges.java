@@ -40,11 +40,7 @@ public final class Purges {
           case Request.PurgeInbox purge -> {
             RequestException.validate(() -> context.checkKey(purge.keyType(), purge.key()));
             yield inboxes.purgeInbox(
-                context.journal(),
-                new KeyId(purge.keyType(), purge.key()),
-                purge.commandId(),
-                cursor,
-                page);
+                new KeyId(purge.keyType(), purge.key()), purge.commandId(), cursor, page);
           }
           case Request.PurgeKeyType purge -> {
             if (cursor == null) {

@@ -32,7 +32,14 @@ final class AttemptEvaluator {
     this.random = random;
   }
 
-  Decision evaluateResult(Attempt attempt, AttemptResult result, long nowNanos) {
+  Decision evaluateAttempt(Attempt attempt, AttemptResult result, long nowNanos) {
+    if (result instanceof AttemptResult.NotProcessed || result instanceof AttemptResult.Ambiguous) {
+      attempt.call.endRepetition();
+    }
+    return evaluateResult(attempt, result, nowNanos);
+  }
+
+  private Decision evaluateResult(Attempt attempt, AttemptResult result, long nowNanos) {
     PendingCall call = attempt.call;
     return switch (result) {
       case AttemptResult.Definite(_, byte[] body) when body.length > Limits.MAX_PAYLOAD_BYTES -> {
@@ -43,12 +50,9 @@ final class AttemptEvaluator {
       case AttemptResult.Definite definite -> new Complete(definite);
       case AttemptResult.Refused(int status, _) when mayOverlapEarlierAttempt(attempt) ->
           deferRefusal(call, status, nowNanos);
-      case AttemptResult.Refused(int status, byte[] body)
+      case AttemptResult.Refused refusal
           when call.lastAmbiguityNanos != null && !call.maxProcessingTime.isZero() ->
-          new Complete(
-              createUnknownOutcome(
-                  "an attempt had an unknown outcome, and a later one was refused with status %d: %s"
-                      .formatted(status, new String(body, UTF_8))));
+          completeAsUnknown(refusal);
       case AttemptResult.Refused(int status, byte[] body) ->
           evaluateResult(attempt, new AttemptResult.Definite(status, body), nowNanos);
       case AttemptResult.ProvisionalRefusal provisional ->
@@ -70,12 +74,8 @@ final class AttemptEvaluator {
             new AttemptResult.Ambiguous(violation.error().toString(), delayMillis),
             nowNanos);
       }
-      case AttemptResult.NotProcessed(String reason, long retryAfterMillis) -> {
-        if (call.lastAmbiguityNanos == null) {
-          call.firstRefusalNanos = null;
-        }
-        yield createRetry(call, reason, retryAfterMillis);
-      }
+      case AttemptResult.NotProcessed(String reason, long retryAfterMillis) ->
+          createRetry(call, reason, retryAfterMillis);
       case AttemptResult.Ambiguous(String reason, _) when call.isAtMostOnce() ->
           new Complete(createUnknownOutcome(reason));
       case AttemptResult.Ambiguous(String reason, long retryAfterMillis) -> {
@@ -91,14 +91,25 @@ final class AttemptEvaluator {
     if (provisional.isConflict() && attempt.call.isAtMostOnce()) {
       return new Complete(createUnknownOutcome(reason));
     }
-    return isFinalRepetition(attempt, provisional.retryAfterMillis(), nowNanos)
+    if (!isFinalRepetition(attempt, provisional.retryAfterMillis(), nowNanos)) {
+      return createRetry(attempt.call, reason, provisional.retryAfterMillis());
+    }
+    // A missing route or a conflict says nothing about an earlier attempt, under any policy.
+    return attempt.call.lastAmbiguityNanos == null || mayOverlapEarlierAttempt(attempt)
         ? evaluateResult(attempt, provisional.refusal(), nowNanos)
-        : createRetry(attempt.call, reason, provisional.retryAfterMillis());
+        : completeAsUnknown(provisional.refusal());
+  }
+
+  private static Complete completeAsUnknown(AttemptResult.Refused refusal) {
+    return new Complete(
+        createUnknownOutcome(
+            "an attempt had an unknown outcome, and a later one was refused with status %d: %s"
+                .formatted(refusal.status(), new String(refusal.body(), UTF_8))));
   }
 
   /** Notes an answer that may be temporary. One that asks for a retry is never final. */
   private static boolean isFinalRepetition(Attempt attempt, long retryAfterMillis, long nowNanos) {
-    Duration age = Duration.ofNanos(attempt.startNanos - attempt.call.recordRefusal(nowNanos));
+    Duration age = Duration.ofNanos(attempt.startNanos - attempt.call.recordRepetition(nowNanos));
     return retryAfterMillis == 0
         && age.compareTo(MIN_REPETITION_TIME) >= 0
         && age.compareTo(attempt.call.maxProcessingTime) >= 0;

@@ -57,6 +57,9 @@ public final class PendingCall {
   /** The time of the first refusal or unusable answer that was not final yet, if any. */
   volatile @Nullable Long firstRefusalNanos;
 
+  /** Whether {@link #firstRefusalNanos} counts for an answer that is final only if repeated. */
+  private boolean isRepeating;
+
   /** The new calls that this one reports: itself or, if it is resumed, those that spilled. */
   int newCallCount = 1;
 
@@ -234,6 +237,20 @@ public final class PendingCall {
     long firstNanos = previousNanos == null ? nowNanos : previousNanos;
     firstRefusalNanos = firstNanos;
     return firstNanos;
+  }
+
+  /** Like {@link #recordRefusal}, for an answer that is final only if it is repeated. */
+  long recordRepetition(long nowNanos) {
+    isRepeating = true;
+    return recordRefusal(nowNanos);
+  }
+
+  /** Notes an attempt without an answer. A refusal that waits for an overlap keeps its time. */
+  void endRepetition() {
+    if (isRepeating || lastAmbiguityNanos == null) {
+      firstRefusalNanos = null;
+    }
+    isRepeating = false;
   }
 
   Priority getPriority() {

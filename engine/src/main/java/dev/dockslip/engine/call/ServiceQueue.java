@@ -570,7 +570,7 @@ final class ServiceQueue {
           AttemptResult.Unusable _ ->
           recordFailure(attempt.priority, nowNanos);
     }
-    switch (evaluator.evaluateResult(attempt, result, nowNanos)) {
+    switch (evaluator.evaluateAttempt(attempt, result, nowNanos)) {
       case AttemptEvaluator.Complete(AttemptResult.CallOutcome outcome) -> {
         switch (outcome instanceof AttemptResult.Definite definite
             ? definite.refusalStatus()

@@ -130,7 +130,7 @@ final class RequestRouter {
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->
-            runCommand(caller, () -> calls.results().resolveCall(getKeyId(resolve), resolve));
+            runCommand(caller, () -> commands.resolveCall(getKeyId(resolve), resolve));
         case Request.StopCall stop ->
             context.respondAfterCommit(
                 caller, calls.timeouts().stopCall(getKeyId(stop), stop.callId()));

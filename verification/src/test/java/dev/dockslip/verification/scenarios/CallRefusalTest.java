@@ -10,6 +10,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,54 @@ class CallRefusalTest extends SimulatedScenario {
     var attempts = services.getAttempts();
     assertThat(Duration.ofNanos(attempts.getLast().nanos() - attempts.getFirst().nanos()))
         .isBetween(Duration.ofSeconds(60), Duration.ofSeconds(80));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {308, 404, 409})
+  void repeatedAnswerAfterALostResponseIsUnknownWithoutProcessingTime(int status) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ZERO);
+    services.responder = attempt -> attempt.index() == 0 ? null : createResponse(status, "refused");
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", "unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, 503", "409, 503", "302, 503", "302, 429"})
+  void answersAroundAnOutageAreNoRepetition(int status, int outageStatus) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt -> createResponse(attempt.index() == 0 ? status : outageStatus, "refused");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    runFor(Duration.ofSeconds(70));
+
+    services.responder = _ -> createResponse(status, "refused");
+    runFor(Duration.ofSeconds(20));
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmits("key", "charged");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "dead letters after the redrive")
+  void redriveSendsACallThatAMissingRouteHasRefused() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
+    services.responder = _ -> createResponse(404, "no route");
+    startCluster();
+    processEvent("key", "charge");
+    long invocationId = awaitResult(client.getAdmin().listDeadLetters(1)).getFirst().invocationId();
+    services.responder = _ -> createResponse(200, "charged");
+
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(1)))
+        .as("dead letters after the redrive")
+        .isEmpty();
   }
 
   @ParameterizedTest

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.TerminalException;
+import dev.dockslip.client.Admin;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +75,55 @@ class CallResolutionTest extends SimulatedScenario {
     assertThat(waitUntilPaused("key").error()).contains("cannot be decoded");
 
     assertThatThrownBy(() -> resolveCall(VALID_RESPONSE)).hasMessageContaining("no unresolved");
+  }
+
+  @Test
+  void delayedPurgeKeepsTheInputsThatFollowAResolution() {
+    startCall(ServicePolicy.DEFAULT.withAtMostOnceDelivery());
+    var _ = submitEvent("key", "second");
+    waitUntilPaused("key");
+    Function<Admin, CompletableFuture<?>> purge = admin -> admin.purgeInbox(ITEMS.name(), "key");
+    Admin delayedAdmin = readCondition(purge);
+
+    resolveCall(VALID_RESPONSE);
+    waitUntil("the second call is sent", () -> services.getCallIds().size() == 2);
+    waitUntilPaused("key");
+    var _ = submitEvent("key", "third");
+    pollUntil("the third event is in the inbox", () -> readKey("key").inboxSize() == 1);
+
+    assertThatThrownBy(() -> awaitResult(purge.apply(delayedAdmin)))
+        .hasMessageContaining("another command");
+    assertThat(readKey("key").inboxSize()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedSkipDoesNotAbandonAResolvedCall(boolean isStopped) {
+    eventHandler =
+        (context, event) -> {
+          context.call("hold", HOLDS, event);
+          throw new TerminalException("handler failure");
+        };
+    if (isStopped) {
+      startCall(ServicePolicy.DEFAULT);
+      awaitResult(client.getAdmin().stopCall(ITEMS.name(), "key", getCallId()));
+    } else {
+      startCall(ServicePolicy.DEFAULT.withAtMostOnceDelivery());
+    }
+    long invocationId = waitUntilPaused("key").openInvocationId();
+    Function<Admin, CompletableFuture<?>> skip =
+        admin -> admin.skipInvocationAndAbandonCalls(ITEMS.name(), "key", invocationId);
+    Admin delayedAdmin = readCondition(skip);
+
+    resolveCall(VALID_RESPONSE);
+    assertThat(waitUntilPaused("key").error()).contains("took effect");
+
+    assertThatThrownBy(() -> awaitResult(skip.apply(delayedAdmin))).hasMessageContaining("changed");
+    assertThat(readKey("key").openInvocationId()).isEqualTo(invocationId);
+  }
+
+  private Admin readCondition(Function<Admin, CompletableFuture<?>> command) {
+    return client.getAdmin().withCondition(awaitResult(client.getAdmin().readCondition(command)));
   }
 
   private void startCall(ServicePolicy policy) {
