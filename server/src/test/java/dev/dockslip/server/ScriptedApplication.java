@@ -41,6 +41,8 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
       new Service<>("remote", Codec.utf8(), Codec.utf8());
   private static final Service<String, String> SHORT_WINDOW =
       new Service<>("short-window", Codec.utf8(), Codec.utf8());
+  private static final Service<String, String> AT_MOST_ONCE =
+      new Service<>("at-most-once", Codec.utf8(), Codec.utf8());
   private static final Service<String, String> FUNCTION =
       Service.of("function", String.class, String.class);
 
@@ -53,6 +55,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
         .addKeyType(MAILBOXES, ScriptedApplication::receiveMessage)
         .addOutput(NOTES, "declared")
         .addService(REMOTE, url)
+        .addService(AT_MOST_ONCE, url, ServicePolicy.DEFAULT.withAtMostOnceDelivery())
         .addService(
             SHORT_WINDOW,
             url,
@@ -122,6 +125,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
         results.add(context.call("call", REMOTE, value + " " + values));
       }
       case CALL_WITH_SHORT_WINDOW -> results.add(context.call("call", SHORT_WINDOW, value));
+      case CALL_AT_MOST_ONCE -> results.add(context.call("call", AT_MOST_ONCE, value));
       case CALL_FUNCTION -> results.add(context.call("call", FUNCTION, value));
       case CALL_ASYNC -> results.add(context.callAsync("call", REMOTE, value));
       case SEND -> context.send(MAILBOXES, name, value);

@@ -19,6 +19,7 @@ public record Step(Action action, String name, String value) {
     CALL,
     CALL_WITH_STABLE_VALUES,
     CALL_WITH_SHORT_WINDOW,
+    CALL_AT_MOST_ONCE,
     CALL_FUNCTION,
     CALL_ASYNC,
     SEND,

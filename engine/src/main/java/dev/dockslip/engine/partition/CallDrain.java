@@ -2,7 +2,7 @@ package dev.dockslip.engine.partition;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ final class CallDrain {
 
   private final LongSupplier remainingAttemptNanos;
   private final LongPredicate hasCommittableResult;
-  private final Consumer<Runnable> commitBarrier;
+  private final BiConsumer<Boolean, Runnable> commitBarrier;
   private boolean isActive;
   private long startNanos;
   private long attemptDeadlineNanos;
@@ -33,19 +33,20 @@ final class CallDrain {
    *     in progress
    * @param hasCommittableResult returns whether an uncommitted result is still expected to commit
    *     after a wait of that many nanoseconds
-   * @param commitBarrier runs its argument once all results that were reported have committed
+   * @param commitBarrier learns whether the node is stopping, and runs its second argument once all
+   *     results that were reported have committed
    */
   CallDrain(
       LongSupplier remainingAttemptNanos,
       LongPredicate hasCommittableResult,
-      Consumer<Runnable> commitBarrier) {
+      BiConsumer<Boolean, Runnable> commitBarrier) {
     this.remainingAttemptNanos = remainingAttemptNanos;
     this.hasCommittableResult = hasCommittableResult;
     this.commitBarrier = commitBarrier;
   }
 
   /** Starts or continues the drain, and returns whether the handover may proceed. */
-  boolean advance(long nowNanos) {
+  boolean advance(long nowNanos, boolean isShutdown) {
     if (!isActive) {
       isActive = true;
       startNanos = nowNanos;
@@ -58,7 +59,7 @@ final class CallDrain {
     if (remainingNanos == 0) {
       AtomicBoolean isCommitted = new AtomicBoolean();
       areResultsCommitted = isCommitted;
-      commitBarrier.accept(() -> isCommitted.set(true));
+      commitBarrier.accept(isShutdown, () -> isCommitted.set(true));
     }
     return false;
   }

@@ -71,11 +71,14 @@ final class Leadership implements LeaderHost {
             waitNanos ->
                 !partition.isStalled()
                     && services.callScheduler().hasCommittableResult(this, waitNanos),
-            callback ->
+            (isShutdown, callback) ->
                 post(
                     () -> {
                       // A leader without a successor exits without a last entry.
                       getLeader().discountDetachedRuns();
+                      if (isShutdown) {
+                        getLeader().recordHandover();
+                      }
                       journal.afterCommit(callback);
                     }));
     partition.callDrain = callDrain;

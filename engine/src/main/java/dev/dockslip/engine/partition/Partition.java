@@ -251,9 +251,10 @@ public final class Partition implements ReplicaListener {
   }
 
   @Override
-  public boolean prepareHandover() {
+  public boolean prepareHandover(boolean isShutdown) {
     CallDrain drain = callDrain;
-    return drain == null || drain.advance(services.environment().eventLoop().getNanoTime());
+    return drain == null
+        || drain.advance(services.environment().eventLoop().getNanoTime(), isShutdown);
   }
 
   @Override

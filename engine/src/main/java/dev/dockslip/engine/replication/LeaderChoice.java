@@ -83,7 +83,8 @@ final class LeaderChoice {
     }
     if (host.isHandingOver || nowNanos - targetDeadlineNanos < 0) {
       // A stalled disk is a failure, and the transfer is its failover.
-      isPrepared = stateMachine.prepareHandover() || raft.getHealth() == Health.STALLED;
+      isPrepared =
+          stateMachine.prepareHandover(host.isHandingOver) || raft.getHealth() == Health.STALLED;
     } else {
       isPrepared = false;
       stateMachine.cancelHandover();

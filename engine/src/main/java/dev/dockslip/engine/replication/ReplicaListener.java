@@ -23,8 +23,10 @@ public interface ReplicaListener {
   /**
    * Finishes the work that a successor would repeat. Called repeatedly before a planned transfer or
    * shutdown, which waits until it returns true.
+   *
+   * @param isShutdown whether the node is stopping, so that no {@link #cancelHandover} follows
    */
-  default boolean prepareHandover() {
+  default boolean prepareHandover(boolean isShutdown) {
     return true;
   }
 

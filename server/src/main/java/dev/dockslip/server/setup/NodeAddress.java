@@ -40,7 +40,8 @@ public record NodeAddress(String host, int port, String zone) {
       Matcher matcher = FORMAT.matcher(entry.strip());
       if (!matcher.matches()) {
         throw new IllegalArgumentException(
-            "host '" + entry + "' must have the form HOST[:PORT][/ZONE]");
+            "host '%s' must have the form HOST[:PORT][/ZONE], where HOST is an IP address or has only letters, digits, '-' and '.', as TLS requires"
+                .formatted(entry));
       }
       String host = matcher.group(1).toLowerCase(Locale.ROOT);
       int port = matcher.group(2) == null ? basePort : Integer.parseInt(matcher.group(2));

@@ -77,6 +77,7 @@ class SetupCommandsTest {
     runCommand("init", "--directory", directory, "a:7400", "a:7401")
         .expectError("'a:7401'", "no other node uses");
     runCommand("init", "--directory", directory, "http://a").expectError("HOST[:PORT][/ZONE]");
+    runCommand("init", "--directory", directory, "node_1").expectError("'node_1'", "TLS requires");
     runCommand("init", "--directory", directory, "--setting", "log.retention=1", "a")
         .expectError("log.retention");
     assertThat(directory).isEmptyDirectory();

@@ -2,6 +2,7 @@ package dev.dockslip.server.console;
 
 import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
+import static dev.dockslip.server.Step.Action.CALL_AT_MOST_ONCE;
 import static dev.dockslip.server.Step.Action.EMIT;
 import static dev.dockslip.server.Step.Action.FAIL_UNTIL_FILE_EXISTS;
 import static dev.dockslip.server.Step.Action.INCREMENT;
@@ -293,6 +294,22 @@ class ConsoleTest {
     browser.clickElement("//dialog//button[.='Resolve']");
 
     assertThat(ScriptedCluster.awaitReply(call)).containsExactly("held");
+    assertThat(browser.readLog()).isEmpty();
+  }
+
+  @Test
+  void unknownOutcomeIsResolved() {
+    cluster.service.makeUnavailable("4713");
+    var call = cluster.submitScript("unknown", CALL_AT_MOST_ONCE.with("4713"));
+    cluster.waitUntilPaused("unknown");
+    openKey("unknown");
+
+    browser.clickElement("//button[.='Resolve']");
+    browser.waitForText("dialog", cluster.service.getAttempts("4713").getFirst().callId());
+    browser.driver.findElement(By.name("response")).sendKeys("sent");
+    browser.clickElement("//dialog//button[.='Resolve']");
+
+    assertThat(ScriptedCluster.awaitReply(call)).containsExactly("sent");
     assertThat(browser.readLog()).isEmpty();
   }
 

@@ -11,6 +11,7 @@ import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -248,6 +249,53 @@ class CallRefusalTest extends SimulatedScenario {
 
     assertThat(services.getAttempts()).hasSizeGreaterThan(keys.size());
     assertThat(keys).flatMap(consumer::getEmits).doesNotContain("refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, refused", "503, unknown"})
+  void shutdownOfAllNodesKeepsTheOutcomesOfAttempts(int status, String expected) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(status, "");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    shutDownAllNodes();
+    services.responder = _ -> REFUSAL;
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertEmits("key", expected);
+  }
+
+  @Test
+  void shutdownOfAllNodesSaysNothingAboutLaterAttempts() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(429, "");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+    shutDownAllNodes();
+    int attemptCount = services.getAttempts().size();
+    services.responder = _ -> null;
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntil("the call is sent again", () -> services.getAttempts().size() > attemptCount);
+
+    services.responder = _ -> REFUSAL;
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertEmits("key", "unknown");
+  }
+
+  private void shutDownAllNodes() {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::startHandover);
+    runFor(Duration.ofMillis(100));
+    pollUntil(
+        "all nodes have exited",
+        () -> {
+          nodes.stream().filter(SimulatedNode::isShutdownComplete).forEach(SimulatedNode::kill);
+          return nodes.stream().noneMatch(SimulatedNode::isRunning);
+        });
   }
 
   private List<String> handOverWaitingCalls() {
