@@ -10,6 +10,7 @@ import dev.dockslip.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +82,13 @@ final class CallAttemptRows {
             .reduce(Math.max(lastAttemptedSequence, lastEvictedSequence), Math::max);
     ByteWriter row = new ByteWriter().writeVarint(lastSequence);
     long nowNanos = context.host().getNanoTime();
-    calls.entrySet().stream()
+    // A call that this leader has not resumed keeps the state that its predecessor has recorded.
+    Map<Long, RetryState> states = new TreeMap<>(retryStates);
+    calls.forEach((sequence, call) -> states.put(sequence, call.getRetryState(nowNanos)));
+    states.entrySet().stream()
         .filter(entry -> entry.getKey() <= lastSequence)
         .limit(MAX_RETRY_STATE_COUNT)
-        .forEach(
-            entry ->
-                entry.getValue().getRetryState(nowNanos).writeTo(row.writeVarint(entry.getKey())));
+        .forEach(entry -> entry.getValue().writeTo(row.writeVarint(entry.getKey())));
     journal.put(HANDOVER_KEY, row.toByteArray());
   }
 
