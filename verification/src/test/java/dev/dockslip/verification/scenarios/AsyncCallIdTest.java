@@ -6,9 +6,11 @@ import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +137,35 @@ class AsyncCallIdTest extends RecoveryScenario {
     assertThat(readCount("key")).as("processed events").isOne();
     assertThat(services.getRequests()).containsExactly("payment", "count 1");
     assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids")
+  void idThatOnlyALostRedriveHasJournaledIsNotReused() {
+    AtomicInteger phase = new AtomicInteger();
+    eventHandler =
+        (context, _) -> {
+          invocationId = context.invocationId();
+          String callId = context.callAsync("text", TEXTS, phase.get() == 2 ? "changed" : "text");
+          if (phase.get() == 1 || phase.get() == 2) {
+            context.call("pay", PAYMENTS, callId);
+            context.abandonCall("pay");
+          }
+          if (phase.get() < 2) {
+            throw new TerminalException("handler failure");
+          }
+        };
+    createDeadLetter();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    while (phase.incrementAndGet() < 3) {
+      redriveDeadLetter();
+    }
+    restoreNodes(copies, 1, 2, 3);
+    enableCalls();
+
+    redriveDeadLetter();
+
+    assertThat(services.getCallIds()).as("distinct call ids").hasSameSizeAs(services.getAttempts());
   }
 
   private void redriveBeforeAndAfterRestore() {
