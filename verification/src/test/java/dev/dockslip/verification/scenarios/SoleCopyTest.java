@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recoveries from node 3, while nodes 1 and 2 are empty or lost. */
 class SoleCopyTest extends RecoveryScenario {
@@ -160,6 +162,30 @@ class SoleCopyTest extends RecoveryScenario {
         .singleElement()
         .asString()
         .contains("keeps no diverged copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void concurrentRequestsStartAtMostOneTimeline(int secondNodeId) {
+    startSoleCopy();
+    Request.Recover request =
+        new Request.Recover(
+            List.of(), 0, false, getTrueTime().toEpochMilli(), createOperator().createPlan().id());
+    List<RawConnection> connections =
+        List.of(
+            new RawConnection(cluster, getNode(1)),
+            new RawConnection(cluster, getNode(secondNodeId)));
+    runFor(Duration.ofSeconds(1));
+
+    connections.forEach(connection -> connection.sendRequest(request));
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(connections.stream().flatMap(connection -> connection.getUnreadResponses().stream()))
+        .hasSize(2)
+        .filteredOn(response -> response instanceof Response.RecoveryPlan plan && plan.applied())
+        .hasSizeLessThan(2);
+    recoverCluster();
+    assertThat(readCountWithNewClient()).isOne();
   }
 
   private void startSoleCopy() {
