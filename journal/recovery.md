@@ -22,7 +22,8 @@ placement can move it into a recovery, and it then compares its log with the lis
 end or bypass anything.
 
 Without a freeze, the source's log can grow between the poll and the placement. It then continues with more than the plan promised, which is harmless.
-The plan's id covers each source's last change, so a request applies only what was shown.
+The plan's id covers the last entries of the copies, so a request applies only what was shown. It first covered each source's last change. But where the log no longer holds that
+entry, its start stands in, and a truncation between the two polls then refused an unchanged plan, in 2 of 1,200 simulated runs (`RecoveryPlannerTest`).
 
 **A backup of the source must not start the recovery again.** Restored later, it would meet the same placement with the same log, and lead a second time in
 the same terms. So the placement names the polled process, by its random boot id. The price is that a source which restarts at the wrong moment

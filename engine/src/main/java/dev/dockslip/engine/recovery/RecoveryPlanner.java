@@ -326,14 +326,21 @@ final class RecoveryPlanner {
             .toList());
   }
 
-  /** Covers what the operator has seen. The control group's log may grow meanwhile. */
+  /**
+   * Covers the logs from which the sources were chosen. It omits their last changes, which appear
+   * later once a log is truncated, and the control group, whose log may grow meanwhile.
+   */
   private long computePlanId() {
     ByteWriter writer =
         new ByteWriter().writeLong(placement.timelineId()).writeBoolean(sourcesByGroup.isEmpty());
     for (Placement.Partition group : stoppedPartitions) {
-      NodeCopy source = sourcesByGroup.get(group.id());
-      EntryId lastChange = source == null ? EntryId.NONE : source.getLastChange();
-      writer.writeInt(group.id()).writeLong(lastChange.index()).writeLong(lastChange.term());
+      writer.writeInt(group.id());
+      findChosenCopy(group).map(List::of).orElseGet(() -> listCopies(group)).stream()
+          .map(NodeCopy::getLastEntry)
+          .filter(entry -> entry.index() > 0)
+          .distinct()
+          .sorted()
+          .forEach(entry -> writer.writeLong(entry.index()).writeLong(entry.term()));
     }
     return UUID.nameUUIDFromBytes(writer.toByteArray()).getLeastSignificantBits() | 1;
   }

@@ -386,7 +386,7 @@ public sealed interface Response extends Message {
   /**
    * What a recovery does.
    *
-   * @param id changes with the timeline, and with each source and its last change
+   * @param id changes with the timeline, and with the copies from which the sources are chosen
    * @param partitions those that cannot elect a leader, or that continue from a diverged copy
    * @param refoundsControlGroup false if there is nothing to recover
    * @param clockErrors the nodes whose clocks disagree with the operator's
