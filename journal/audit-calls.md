@@ -44,9 +44,11 @@ at 57d229ee (F4).
 | 461 calls, half of them at-most-once, across a kill and a stop of all nodes | no false refusal, no second id, and no repeated at-most-once effect |
 | An entity tag that is outdated, truncated, repeated, or for another key or command | refused, or no further effect |
 | The count of paused keys, across the upgrade, skips and restarts | equal to the length of their list |
+| The invocation count of `/v1/cluster` after 120 and 170 events | exact |
+| A second process with a member's id and addresses | it exited with 70, and the member logged no warning |
 | The console's Resolve button for an unknown outcome | works; now in `ConsoleTest` |
 
-The console's rates, a duplicate node id, disagreeing clocks and changes of the application's version were not tried.
+The console's rates, disagreeing clocks and changes of the application's version were not tried.
 
 ## Cases that were left open
 
