@@ -115,6 +115,11 @@ now follows a log of four times its size, instead of two.
 
 The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.
 
+This version, paired on `fleet` ([figures](../docs/backup.md#cost)): the median CPU per event was 49.6 µs with the archive and 49.7 without. The p99 is
+open again. The cluster was at 92% of its cores, and the two bad runs with the archive delivered more than the offered rate, so they were draining a
+backlog from before the measurement. Suspects, none of them checked: the checkpoints that follow the preload (2.3 of the archive's 7.9 GiB), and
+the archive's fsyncs on the log's disk. Start with a rate that leaves slack, and the archive on another disk.
+
 ## Not built again
 
 All of this is from the first version. Segments already have the layout for ranged reads. Expiry must wait for a barrier too. Otherwise one partition

@@ -129,7 +129,10 @@ public final class PartitionHeader {
         header.areMessagesSuspended()
             ? Restore.NONE
             : isComplete ? Restore.COMPLETE : Restore.CONSISTENT;
-    header.time = Math.max(header.time, completeTime);
+    // The lost interval starts at this time, unless an earlier one is still to be accepted.
+    if (!header.areCallsSuspended) {
+      header.time = Math.max(header.time, completeTime);
+    }
     header.recordRecovery(id);
     header.restore = restore;
     header.save(rows);

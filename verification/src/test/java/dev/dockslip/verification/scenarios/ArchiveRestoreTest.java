@@ -8,6 +8,7 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ConsumerSettings;
+import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -115,6 +116,56 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     assertThat(plan.getCompleteTime()).isBetween(disasterTime.minusMillis(1_500), disasterTime);
     assertThat(readCount("key")).isBetween(40, 55);
+  }
+
+  @Test
+  void operatorAcceptsTheIntervalThatTheRestoreReported() throws IOException {
+    startCluster();
+    processEvent("key", "event");
+    runFor(Duration.ofMinutes(5));
+    RestorePlan plan = restoreCluster(RestoreTarget.LATEST, 3);
+    runFor(UPLOAD_DURATION);
+    restoreCluster(RestoreTarget.LATEST, 3);
+
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .singleElement()
+        .extracting(LossReport.PartitionLoss::lostAfter)
+        .isEqualTo(plan.getCompleteTime());
+  }
+
+  /** The recovery leaves the two partitions' message positions different, which no cut can undo. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clusterIsRestoredAfterARecoveryThatLostAMessage(boolean losesSender) throws IOException {
+    foundingNodeCount = 6;
+    startSenderAndReceiver(/* partitionCount= */ 4, /* receiverPartition= */ 3);
+    String lostKey = losesSender ? senderKey : receiverKey;
+    List<SimulatedNode> lostNodes =
+        cluster.getPlacement().findPartition(lostKey).replicas().stream()
+            .map(id -> cluster.getNodes().get(id - 1))
+            .toList();
+    List<NodeStorage> copies =
+        lostNodes.stream().map(node -> node.getStorage().copyFiles()).toList();
+    store.setAvailable(false);
+    processEvent(senderKey, "send");
+    runFor(UPLOAD_DURATION);
+    for (int index = 0; index < lostNodes.size(); index++) {
+      lostNodes.get(index).replaceStorage(copies.get(index));
+      lostNodes.get(index).start();
+    }
+    store.setAvailable(true);
+    runFor(Duration.ofSeconds(10));
+    recoverCluster();
+    enableCalls();
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent(receiverKey, "after the recovery");
+    runFor(UPLOAD_DURATION);
+    List<Integer> expectedCounts = List.of(readCount(senderKey), readCount(receiverKey));
+    assertThat(expectedCounts).isEqualTo(losesSender ? List.of(0, 2) : List.of(1, 1));
+
+    restoreCluster(RestoreTarget.LATEST, 3);
+
+    assertThat(List.of(readCount(senderKey), readCount(receiverKey))).isEqualTo(expectedCounts);
   }
 
   /** K15: the sender's archive has the delivery, and the receiver's lacks the message. */
@@ -405,9 +456,13 @@ class ArchiveRestoreTest extends ArchiveScenario {
         .hasMessageContaining(directory + "* is missing");
   }
 
-  /** The sender forwards its events to a key of the other partition, which counts them. */
   private void startSenderAndReceiver() {
-    partitionCount = 2;
+    startSenderAndReceiver(/* partitionCount= */ 2, /* receiverPartition= */ 1);
+  }
+
+  /** The sender, in partition 0, forwards its events to a key that counts them. */
+  private void startSenderAndReceiver(int partitionCount, int receiverPartition) {
+    this.partitionCount = partitionCount;
     eventHandler =
         (context, event) -> {
           if (event.equals("set timer")) {
@@ -422,7 +477,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     timerHandler = (context, _) -> context.send(ITEMS, receiverKey, "from timer");
     startCluster();
     senderKey = findKeyOfPartition(0);
-    receiverKey = findKeyOfPartition(1);
+    receiverKey = findKeyOfPartition(receiverPartition);
     runFor(UPLOAD_DURATION);
   }
 
