@@ -100,6 +100,10 @@ a gap ends every journal that crosses it. Replicas keep the log instead, and sto
 entry, because small entries would fill the heap with the log's index first. A gap is reported where it still
 arises: when a replica that was filled from a snapshot leads during an outage.
 
+We took a successful write for proof that the archive had the entry. A test with real nodes unmounted a directory archive for 4 s. The leaders wrote on
+into the empty mount point, and the real archive got a hole that only `restore` noticed. A segment now counts only if its predecessor is there before and
+after the write, which costs two ranged reads. Each replica also stores the location at which uploads were confirmed, so an empty store there is an outage.
+
 ## Cost
 
 The first version, at 150,000 events/s, in CPU µs per event:

@@ -28,6 +28,7 @@ public final class Archive {
 
   private final ObjectStore store;
   private final UUID clusterId;
+  private volatile boolean requiresTimeline;
 
   public Archive(ObjectStore store, UUID clusterId) {
     this.store = store;
@@ -44,7 +45,18 @@ public final class Archive {
 
   /** Lists the timelines in which a cluster has run, oldest first. */
   public List<Long> listTimelineIds() throws IOException {
-    return listIds(TIMELINES);
+    List<Long> ids = listIds(TIMELINES);
+    if (ids.isEmpty() && requiresTimeline) {
+      throw new ArchiveException(
+          "the archive of %s is empty, but it had a backup; mount its volume or, if it was deleted on purpose, choose another archive.uri"
+              .formatted(this));
+    }
+    return ids;
+  }
+
+  /** Makes {@link #listTimelineIds} fail instead of returning none, as on an empty mount point. */
+  public void requireTimeline() {
+    requiresTimeline = true;
   }
 
   /** Lists the timelines that a restore has planned, oldest first. */

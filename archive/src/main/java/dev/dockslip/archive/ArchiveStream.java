@@ -122,6 +122,16 @@ public final class ArchiveStream {
     }
   }
 
+  /**
+   * Writes {@code segment}, unless the store has lost {@code previous}. The second check covers a
+   * volume that is unmounted during the write.
+   */
+  public void appendSegment(Segment segment, SegmentRange previous) throws IOException {
+    var _ = readStart(getSegmentName(previous), 1);
+    writeSegment(segment);
+    var _ = readStart(getSegmentName(previous), 1);
+  }
+
   public void writeSegment(Segment segment) throws IOException {
     String name = getSegmentName(segment.getRange());
     store.putObject(name, segment.encode(name));

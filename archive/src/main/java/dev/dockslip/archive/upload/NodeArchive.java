@@ -34,6 +34,16 @@ public final class NodeArchive implements LogArchive {
   }
 
   @Override
+  public int getLocationId() {
+    return archive.toString().hashCode();
+  }
+
+  @Override
+  public void requireTimeline() {
+    archive.requireTimeline();
+  }
+
+  @Override
   public LogUploader createUploader(
       Placement placement, int partition, long term, UploadSource source) {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong());

@@ -8,6 +8,7 @@ import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentHeader;
+import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogUploader;
@@ -47,9 +48,13 @@ final class PartitionUploader implements LogUploader {
   private static final String NO_BASE = "its first checkpoint is still being uploaded";
 
   /** The end of the stream. See {@link SegmentHeader} for the last two components. */
-  private record Tail(LogPoint point, long completeTimeMillis, long offset) {
-    static Tail create(SegmentHeader header, LogPoint endPoint) {
-      return new Tail(endPoint, header.completeTimeMillis(), header.endOffset());
+  private record Tail(SegmentRange range, LogPoint point, long completeTimeMillis, long offset) {
+    static Tail create(Segment segment, LogPoint endPoint) {
+      return new Tail(
+          segment.getRange(),
+          endPoint,
+          segment.header().completeTimeMillis(),
+          segment.header().endOffset());
     }
 
     long getIndex() {
@@ -135,7 +140,7 @@ final class PartitionUploader implements LogUploader {
       throw stream.createMissingCheckpointException(segment.getRange().lastIndex());
     }
     return Optional.of(
-        new StoredStream(Tail.create(segment.header(), segment.computeEndPoint()), checkpoint));
+        new StoredStream(Tail.create(segment, segment.computeEndPoint()), checkpoint));
   }
 
   private void checkTimeline() throws IOException {
@@ -207,8 +212,7 @@ final class PartitionUploader implements LogUploader {
     runRequest(
         () -> {
           stream.writeSegment(segment);
-          return new StoredStream(
-              Tail.create(segment.header(), segment.computeEndPoint()), base.manifest());
+          return new StoredStream(Tail.create(segment, segment.computeEndPoint()), base.manifest());
         },
         this::startUploading,
         () -> {});
@@ -304,8 +308,9 @@ final class PartitionUploader implements LogUploader {
             Math.max(
                 start.completeTimeMillis(), Math.max(commitTimeMillis, end.entry().timeMillis())),
             start.offset() + costBytes);
-    stream.writeSegment(new Segment(header, entries));
-    return Tail.create(header, end);
+    Segment segment = new Segment(header, entries);
+    stream.appendSegment(segment, start.range());
+    return Tail.create(segment, end);
   }
 
   private void setTail(Tail newTail) {
@@ -341,6 +346,11 @@ final class PartitionUploader implements LogUploader {
     boolean isFirst = problem.isEmpty();
     isBusy = false;
     problem = UploadEnvironment.describeFailure(failure);
+    if (failure instanceof ArchiveException) {
+      // The store differs from what this uploader has read or written.
+      state = State.UNVERIFIED;
+      cancelCheckpoints();
+    }
     retryDelayNanos = Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
     nextAttemptNanos = getNanoTime() + retryDelayNanos;
     if (isFirst && !isClosed) {

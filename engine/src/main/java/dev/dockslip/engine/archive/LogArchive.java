@@ -12,6 +12,15 @@ public interface LogArchive {
   /** Returns the size of one partition's unarchived log at which it refuses input. */
   long getMaxBacklogBytes();
 
+  /** Returns a hash of the store's location. */
+  int getLocationId();
+
+  /**
+   * Makes an archive without any timeline a failure from now on, because it is known to have had
+   * one.
+   */
+  void requireTimeline();
+
   /** Creates the uploader of one term of leadership in {@code placement}'s timeline. */
   LogUploader createUploader(Placement placement, int partition, long term, UploadSource source);
 

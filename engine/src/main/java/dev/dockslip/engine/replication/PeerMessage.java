@@ -100,7 +100,8 @@ sealed interface PeerMessage {
   record RoundTrip(long nanos) implements PeerMessage {}
 
   /** The leader of {@code term} has archived the log up to {@code index} and {@code timeMillis}. */
-  record Archived(int partition, long term, long index, long timeMillis) implements PeerMessage {}
+  record Archived(int partition, long term, long index, long timeMillis, int locationId)
+      implements PeerMessage {}
 
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
@@ -195,7 +196,8 @@ sealed interface PeerMessage {
               .writeVarint(archived.partition())
               .writeVarint(archived.term())
               .writeVarint(archived.index())
-              .writeVarint(archived.timeMillis());
+              .writeVarint(archived.timeMillis())
+              .writeInt(archived.locationId());
       case Ping ping ->
           writer
               .writeEnum(Tag.PING)
@@ -240,7 +242,8 @@ sealed interface PeerMessage {
               reader.readVarintAsInt(),
               reader.readVarint(),
               reader.readVarint(),
-              reader.readVarint());
+              reader.readVarint(),
+              reader.readInt());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
       case PONG -> new Pong(reader.readLong(), reader.readLong());
       case SNAPSHOT_OFFER -> readOffer(reader);

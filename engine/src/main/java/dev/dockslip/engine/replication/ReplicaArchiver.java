@@ -1,5 +1,7 @@
 package dev.dockslip.engine.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
@@ -51,6 +53,9 @@ final class ReplicaArchiver implements UploadSource {
   /** The size of the entries after {@link #archivedIndex}, up to {@link #countedIndex}. */
   private long backlogBytes;
 
+  /** The {@link LogArchive#getLocationId} at which a leader has last confirmed an upload, or 0. */
+  private int confirmedLocationId;
+
   private long countedIndex;
   private long tickCount;
 
@@ -70,6 +75,7 @@ final class ReplicaArchiver implements UploadSource {
     archive = partition == Placement.CONTROL_GROUP_ID ? null : host.environment.archive();
     if (archive != null) {
       loadProgress(checkpointIndex);
+      requireTimelineIfConfirmed();
     }
   }
 
@@ -128,7 +134,7 @@ final class ReplicaArchiver implements UploadSource {
 
   void handleNotice(PeerMessage.Archived notice) {
     if (archive != null && notice.term() == raft.getTerm() && !raft.isLeader()) {
-      setProgress(notice.index(), notice.timeMillis());
+      setProgress(notice.index(), notice.timeMillis(), notice.locationId());
     }
   }
 
@@ -195,7 +201,7 @@ final class ReplicaArchiver implements UploadSource {
   @Override
   public void onArchived(long index, long timeMillis) {
     isProgressConfirmed = true;
-    setProgress(index, timeMillis);
+    setProgress(index, timeMillis, requireNonNull(archive).getLocationId());
     sendNotices();
   }
 
@@ -223,11 +229,20 @@ final class ReplicaArchiver implements UploadSource {
     }
     archivedIndex = reader.readVarint();
     archivedTimeMillis = reader.readVarint();
+    confirmedLocationId = reader.readInt();
   }
 
-  private void setProgress(long index, long timeMillis) {
+  private void requireTimelineIfConfirmed() {
+    if (archive != null && archive.getLocationId() == confirmedLocationId) {
+      archive.requireTimeline();
+    }
+  }
+
+  private void setProgress(long index, long timeMillis, int locationId) {
     archivedTimeMillis = Math.max(archivedTimeMillis, timeMillis);
-    if (index != archivedIndex) {
+    if (index != archivedIndex || locationId != confirmedLocationId) {
+      confirmedLocationId = locationId;
+      requireTimelineIfConfirmed();
       archivedIndex = index;
       backlogBytes = 0;
       countedIndex = 0;
@@ -242,6 +257,7 @@ final class ReplicaArchiver implements UploadSource {
             .writeByte(METADATA_VERSION)
             .writeVarint(archivedIndex)
             .writeVarint(archivedTimeMillis)
+            .writeInt(confirmedLocationId)
             .toByteArray());
   }
 
@@ -261,7 +277,8 @@ final class ReplicaArchiver implements UploadSource {
       return;
     }
     PeerMessage notice =
-        new PeerMessage.Archived(partition, uploaderTerm, archivedIndex, archivedTimeMillis);
+        new PeerMessage.Archived(
+            partition, uploaderTerm, archivedIndex, archivedTimeMillis, confirmedLocationId);
     for (int nodeId : host.placement.getGroup(partition).replicas()) {
       if (nodeId != host.nodeId && host.isConnected(nodeId)) {
         host.getOutboundLink(nodeId).sendWithNextFrame(notice);

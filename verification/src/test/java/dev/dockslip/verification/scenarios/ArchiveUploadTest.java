@@ -18,8 +18,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveUploadTest extends ArchiveScenario {
   /** More than twice the log's retention. */
@@ -175,6 +178,56 @@ class ArchiveUploadTest extends ArchiveScenario {
 
     assertThat(readArchiveStatus().problem()).contains("is not in the leader's log");
     assertThat(getArchive().findLastEntry(0, 0).matches(other)).isTrue();
+  }
+
+  /** As while a volume is unmounted, and its mount point is an empty directory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyStoreIsAnOutageAndNotANewArchive(boolean changesLeader) throws IOException {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
+    store.getObjects().clear();
+    if (changesLeader) {
+      failOver();
+    }
+    processLargeEvents("key", 5);
+    runFor(Duration.ofSeconds(5));
+    assertThat(readArchiveStatus().problem()).contains("is empty, but it had a backup");
+    assertThat(store.getObjects()).isEmpty();
+
+    store.getObjects().putAll(objects);
+
+    assertWholeLogIsArchived();
+  }
+
+  @Test
+  void restartedNodesDoNotTakeAnEmptyStoreForAConfirmation() {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    store.getObjects().clear();
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(cluster.getNodes().getFirst().listWaitReasons())
+        .anyMatch(reason -> reason.contains("is empty, but it had a backup"));
+  }
+
+  @Test
+  void storeThatWasRolledBackGetsTheEntriesAgain() throws IOException {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
+    processEvent("key", "first");
+    runFor(Duration.ofSeconds(3));
+
+    store.getObjects().keySet().retainAll(objects.keySet());
+    processEvent("key", "second");
+
+    assertWholeLogIsArchived();
   }
 
   private void assertWholeLogIsArchived() throws IOException {
