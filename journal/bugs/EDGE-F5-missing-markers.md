@@ -19,3 +19,17 @@ the abort of its barrier discards a committed cursor. Why the broker skips the m
 
 **Test.** `TransactionWriterTest.doesNotCommitRecordsOfAnAbortedTransactionWithoutMarker`, which removes the marker from a stopped
 broker's log, since the restart itself is a race, and `doesNotReportACommitWhoseMarkersAreMissing`.
+
+## Regression: the check asked a former leader
+
+The reproduction of LEADS-F2 cuts the cursor topic's leader off from the controller. It passed at `57d229ee`, and made no progress
+with the first version of this fix. Load was not the cause: the sink had exited, with "still open at offsets {dockslip-cursors-0=7}".
+The former leader had appended a cursor record that it could not replicate, and never received the marker. The admin client kept
+sending `describeProducers` to it, since it still answers as the leader. Conversely, it would have hidden a transaction that is open
+on the real leader.
+
+Each request now names its broker. After a transaction, that is the leader in the producer's metadata, which has acknowledged the
+records. A new producer may itself have stale metadata, so its check asks every broker for the leaders, and takes the highest leader
+epoch. An unreachable broker that Kafka still lists delays that by up to `request.timeout.ms`. The check can still be wrong if only the former leader answers.
+
+**Test.** `TransactionMarkersTest`, with a stub as the former leader.

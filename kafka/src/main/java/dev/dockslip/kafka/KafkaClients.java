@@ -82,8 +82,8 @@ public class KafkaClients {
     return new KafkaConsumer<>(createConsumerProperties());
   }
 
-  TopicIdReader createTopicIdReader() {
-    return new TopicIdReader(new ConsumerConfig(createConsumerProperties()));
+  MetadataReader createMetadataReader() {
+    return new MetadataReader(new ConsumerConfig(createConsumerProperties()));
   }
 
   /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */

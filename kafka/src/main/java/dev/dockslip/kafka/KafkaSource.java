@@ -69,7 +69,7 @@ final class KafkaSource implements Connector {
   private final CompletableFuture<Void> stopRequest;
   private final AdminClient admin;
   private final InvalidRecordPolicy invalidRecordPolicy;
-  private final TopicIdReader topicIdReader;
+  private final MetadataReader metadataReader;
   private final Format3SourceState format3State;
   private KafkaConsumer<byte[], byte[]> consumer;
   private ConnectionCounter openedConnections;
@@ -112,7 +112,7 @@ final class KafkaSource implements Connector {
     consumer = clients.createConsumer();
     openedConnections = ConnectionCounter.ofOpenedConnections(consumer.metrics());
     format3State = new Format3SourceState(suffix -> openProducer(suffix, 1, () -> {}));
-    topicIdReader = clients.createTopicIdReader();
+    metadataReader = clients.createMetadataReader();
     invalidRecordPolicy = new InvalidRecordPolicy(settings, clients, admin, stopRequest);
   }
 
@@ -306,7 +306,8 @@ final class KafkaSource implements Connector {
       leaders.add(leader);
     }
     for (Node leader : leaders) {
-      checkFingerprint(topicIdReader.readTopicId(leader, settings.topic()), topicFingerprint);
+      checkFingerprint(
+          metadataReader.readTopic(leader, settings.topic()).topicId(), topicFingerprint);
     }
   }
 
@@ -471,7 +472,7 @@ final class KafkaSource implements Connector {
     }
     invalidRecordPolicy.close();
     consumer.close();
-    topicIdReader.close();
+    metadataReader.close();
     admin.close(Duration.ZERO);
   }
 }

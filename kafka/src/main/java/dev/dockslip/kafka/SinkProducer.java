@@ -6,10 +6,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
 
@@ -81,7 +83,20 @@ final class SinkProducer implements AutoCloseable {
       firstOffsets.putIfAbsent(
           new TopicPartition(metadata.topic(), metadata.partition()), metadata.offset());
     }
-    markers.awaitTransactionEnd(firstOffsets);
+    markers.awaitTransactionEnd(firstOffsets, readLeaderIds(firstOffsets.keySet()));
+  }
+
+  /** Returns the leaders that have acknowledged this producer's records, or later ones. */
+  private Map<TopicPartition, Integer> readLeaderIds(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+    for (String topic : partitions.stream().map(TopicPartition::topic).distinct().toList()) {
+      for (PartitionInfo partition : producer.partitionsFor(topic)) {
+        if (partition.leader() != null) {
+          leaderIds.put(new TopicPartition(topic, partition.partition()), partition.leader().id());
+        }
+      }
+    }
+    return leaderIds;
   }
 
   @Override

@@ -3,23 +3,38 @@ package dev.dockslip.kafka;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.DescribeProducersResult;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Waits until the partitions hold the markers that end a sink's transaction. A restarting broker
  * can log a transaction as complete without writing them. The producer's next marker would then
  * decide those records, in each partition separately, so no transaction may begin before that.
+ *
+ * <p>Each request names its broker. The admin client would otherwise keep asking a former leader
+ * that is cut off from Kafka's controller, whose log lacks the later records and markers.
  */
 final class TransactionMarkers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionMarkers.class);
   private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -27,9 +42,11 @@ final class TransactionMarkers {
   private static final int POLL_INTERVAL_DIVISOR = 4;
 
   private final Admin admin;
+  private final KafkaClients clients;
   private final String transactionalId;
 
-  TransactionMarkers(Admin admin, String transactionalId) {
+  TransactionMarkers(Admin admin, KafkaClients clients, String transactionalId) {
+    this.clients = clients;
     this.admin = admin;
     this.transactionalId = transactionalId;
   }
@@ -37,12 +54,16 @@ final class TransactionMarkers {
   /**
    * Waits for the end of the transaction whose records start at {@code firstOffsets}.
    *
+   * @param leaderIds the brokers to ask, which must hold those records
    * @throws TimeoutException if the markers are late or missing
    */
-  void awaitTransactionEnd(Map<TopicPartition, Long> firstOffsets) throws InterruptedException {
+  void awaitTransactionEnd(
+      Map<TopicPartition, Long> firstOffsets, Map<TopicPartition, Integer> leaderIds)
+      throws InterruptedException {
     Map<TopicPartition, Long> openOffsets =
         awaitMarkers(
             firstOffsets.keySet(),
+            () -> leaderIds,
             (partition, state) ->
                 state.currentTransactionStartOffset().getAsLong()
                     == requireNonNull(firstOffsets.get(partition)));
@@ -63,7 +84,10 @@ final class TransactionMarkers {
                 admin.describeTransactions(Set.of(transactionalId)).description(transactionalId))
             .producerId();
     Map<TopicPartition, Long> openOffsets =
-        awaitMarkers(partitions, (_, state) -> state.producerId() == producerId);
+        awaitMarkers(
+            partitions,
+            () -> findLatestLeaderIds(partitions),
+            (_, state) -> state.producerId() == producerId);
     if (!openOffsets.isEmpty()) {
       throw new IllegalStateException(
           "Kafka has completed a transaction of %s without its markers, so it is still open at offsets %s; abort it there with kafka-transactions.sh. If it is not open in the cursor topic, delete the sink's cursor too"
@@ -73,40 +97,92 @@ final class TransactionMarkers {
 
   /** Returns the start offsets of the selected transactions that are open after the timeout. */
   private Map<TopicPartition, Long> awaitMarkers(
-      Collection<TopicPartition> partitions, BiPredicate<TopicPartition, ProducerState> selector)
+      Collection<TopicPartition> partitions,
+      KafkaRequests.Attempt<Map<TopicPartition, Integer>> leaderLookup,
+      BiPredicate<TopicPartition, ProducerState> selector)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    Map<TopicPartition, Long> openOffsets = findOpenOffsets(partitions, selector);
+    Map<TopicPartition, Long> openOffsets =
+        findOpenOffsets(partitions, leaderLookup.run(), selector);
     while (!openOffsets.isEmpty()) {
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       if (elapsed.compareTo(MARKER_TIMEOUT) >= 0) {
         break;
       }
       Thread.sleep(MIN_POLL_INTERVAL.plus(elapsed.dividedBy(POLL_INTERVAL_DIVISOR)));
-      openOffsets = findOpenOffsets(openOffsets.keySet(), selector);
+      openOffsets = findOpenOffsets(openOffsets.keySet(), leaderLookup.run(), selector);
     }
     return openOffsets;
   }
 
+  /** Asks every broker that answers, and takes each partition's leader of the highest epoch. */
+  private Map<TopicPartition, Integer> findLatestLeaderIds(Collection<TopicPartition> partitions)
+      throws InterruptedException {
+    List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
+    List<PartitionMetadata> answers = new ArrayList<>();
+    try (MetadataReader reader = clients.createMetadataReader()) {
+      for (Node broker : KafkaRequests.awaitResult(admin.describeCluster().nodes())) {
+        try {
+          topics.forEach(
+              topic -> answers.addAll(reader.readTopic(broker, topic).partitionMetadata()));
+        } catch (RetriableException exception) {
+          LOGGER.warn("Failed to ask broker {} for leaders: {}", broker, exception.toString());
+        }
+      }
+    }
+    answers.sort(Comparator.comparingInt(answer -> answer.leaderEpoch.orElse(-1)));
+    Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+    for (PartitionMetadata answer : answers) {
+      leaderIds.compute(answer.topicPartition, (_, _) -> answer.leaderId.orElse(null));
+    }
+    return leaderIds;
+  }
+
   private Map<TopicPartition, Long> findOpenOffsets(
-      Collection<TopicPartition> partitions, BiPredicate<TopicPartition, ProducerState> selector)
+      Collection<TopicPartition> partitions,
+      Map<TopicPartition, Integer> leaderIds,
+      BiPredicate<TopicPartition, ProducerState> selector)
       throws InterruptedException {
     Map<TopicPartition, Long> openOffsets = new HashMap<>();
     try {
-      KafkaRequests.awaitResult(admin.describeProducers(partitions).all())
-          .forEach(
-              (partition, producers) -> {
-                for (ProducerState state : producers.activeProducers()) {
-                  if (state.currentTransactionStartOffset().isPresent()
-                      && selector.test(partition, state)) {
-                    openOffsets.put(partition, state.currentTransactionStartOffset().getAsLong());
+      for (DescribeProducersResult result : describeProducers(partitions, leaderIds)) {
+        KafkaRequests.awaitResult(result.all())
+            .forEach(
+                (partition, producers) -> {
+                  for (ProducerState state : producers.activeProducers()) {
+                    if (state.currentTransactionStartOffset().isPresent()
+                        && selector.test(partition, state)) {
+                      openOffsets.put(partition, state.currentTransactionStartOffset().getAsLong());
+                    }
                   }
-                }
-              });
+                });
+      }
     } catch (AuthorizationException exception) {
       throw new IllegalStateException(
           "the sink needs the Read permission for the topics of " + partitions, exception);
     }
     return openOffsets;
+  }
+
+  /** Sends one request to each leader. */
+  private List<DescribeProducersResult> describeProducers(
+      Collection<TopicPartition> partitions, Map<TopicPartition, Integer> leaderIds) {
+    Map<Integer, List<TopicPartition>> partitionsByLeaderId = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      Integer leaderId = leaderIds.get(partition);
+      if (leaderId == null) {
+        throw new LeaderNotAvailableException(partition + " has no known leader");
+      }
+      partitionsByLeaderId.computeIfAbsent(leaderId, _ -> new ArrayList<>()).add(partition);
+    }
+    return partitionsByLeaderId.entrySet().stream()
+        .map(
+            entry ->
+                admin.describeProducers(
+                    entry.getValue(),
+                    new DescribeProducersOptions()
+                        .brokerId(entry.getKey())
+                        .timeoutMs(Math.toIntExact(MARKER_TIMEOUT.toMillis()))))
+        .toList();
   }
 }

@@ -117,7 +117,7 @@ final class TransactionWriter implements AutoCloseable {
     var newProducer =
         new SinkProducer(
             clients.createProducer(transactionalId),
-            new TransactionMarkers(admin, transactionalId));
+            new TransactionMarkers(admin, clients, transactionalId));
     producer = newProducer;
     newProducer.initialize(partitions);
     CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);

@@ -11,7 +11,6 @@ import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NetworkException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,16 +20,16 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Asks one chosen broker for a topic's id. Kafka's admin client asks any broker, which may be cut
- * off from the controller, and its consumer does not reveal the id with which it has fetched. This
- * class therefore uses the network client that underlies both.
+ * Asks one chosen broker for a topic's metadata. Kafka's admin client asks any broker, which may be
+ * cut off from the controller, and its consumer does not reveal the id with which it has fetched.
+ * This class therefore uses the network client that underlies both.
  */
-final class TopicIdReader implements AutoCloseable {
+class MetadataReader implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final NetworkClient network;
   private final int requestTimeoutMillis;
 
-  TopicIdReader(ConsumerConfig configuration) {
+  MetadataReader(ConsumerConfig configuration) {
     requestTimeoutMillis = configuration.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     network =
         ClientUtils.createNetworkClient(
@@ -52,7 +51,7 @@ final class TopicIdReader implements AutoCloseable {
   }
 
   /** Throws a retriable exception if {@code broker} does not answer, or lacks {@code topic}. */
-  Uuid readTopicId(Node broker, String topic) {
+  MetadataResponse.TopicMetadata readTopic(Node broker, String topic) {
     var builder = new MetadataRequest.Builder(List.of(topic), /* allowAutoTopicCreation= */ false);
     try {
       if (!NetworkClientUtils.awaitReady(network, broker, Time.SYSTEM, requestTimeoutMillis)) {
@@ -67,7 +66,7 @@ final class TopicIdReader implements AutoCloseable {
       if (metadata.error() != Errors.NONE) {
         throw metadata.error().exception("broker " + broker + " cannot describe topic " + topic);
       }
-      return metadata.topicId();
+      return metadata;
     } catch (IOException exception) {
       throw new NetworkException("broker " + broker + " did not describe " + topic, exception);
     }
