@@ -32,4 +32,10 @@ Each request now names its broker. After a transaction, that is the leader in th
 records. A new producer may itself have stale metadata, so its check asks every broker for the leaders, and takes the highest leader
 epoch. An unreachable broker that Kafka still lists delays that by up to `request.timeout.ms`. The check can still be wrong if only the former leader answers.
 
-**Test.** `TransactionMarkersTest`, with a stub as the former leader.
+That alone still failed the reproduction, with "dockslip-cursors-0 stayed at offset 9 of 12 for 30 s" in each attempt. The fix of S2
+replaces the producer when a connection closes during a commit, as the one to the former leader does, and the new producer reads the
+cursor. Each new consumer started at the only bootstrap server, which was the former leader, and never learned of the current one. That
+consumer now starts at the leader that has acknowledged the barrier.
+
+**Test.** `TransactionMarkersTest`, with a stub as the former leader, and
+`StaleBrokerTest.sinkReadsCursorFromLeaderWhileBootstrapServerStaysStale`.

@@ -13,9 +13,11 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +106,10 @@ final class CursorTopic {
         new ProducerRecord<>(
             partition.topic(), partition.partition(), BARRIER_KEY.getBytes(UTF_8), new byte[0]);
     long barrierOffset = producer.abortRecord(barrier);
-    try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
+    // A consumer that starts at a cut-off bootstrap server would never learn of the current leader.
+    Node leader = producer.readLeader(partition);
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        clients.createConsumer(Utils.formatAddress(leader.host(), leader.port()))) {
       return readContents(consumer, barrierOffset + 1);
     }
   }

@@ -1,5 +1,7 @@
 package dev.dockslip.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.server.config.ConfigurationException;
 import java.util.HashMap;
 import java.util.Map;
@@ -79,7 +81,14 @@ public class KafkaClients {
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   public KafkaConsumer<byte[], byte[]> createConsumer() {
-    return new KafkaConsumer<>(createConsumerProperties());
+    return createConsumer(requireNonNull(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)));
+  }
+
+  /** Returns such a consumer, which reads its first metadata from {@code bootstrapServers}. */
+  KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
+    Map<String, Object> merged = createConsumerProperties();
+    merged.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    return new KafkaConsumer<>(merged);
   }
 
   MetadataReader createMetadataReader() {

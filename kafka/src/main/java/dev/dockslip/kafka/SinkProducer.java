@@ -11,8 +11,10 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
 
 /**
@@ -86,7 +88,16 @@ final class SinkProducer implements AutoCloseable {
     markers.awaitTransactionEnd(firstOffsets, readLeaderIds(firstOffsets.keySet()));
   }
 
-  /** Returns the leaders that have acknowledged this producer's records, or later ones. */
+  /** Returns the leader that has acknowledged this producer's last record, or a later one. */
+  Node readLeader(TopicPartition partition) {
+    return producer.partitionsFor(partition.topic()).stream()
+        .filter(info -> info.partition() == partition.partition() && info.leader() != null)
+        .map(PartitionInfo::leader)
+        .findFirst()
+        .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no known leader"));
+  }
+
+  /** Returns the ids of such leaders, for all partitions of the topics of {@code partitions}. */
   private Map<TopicPartition, Integer> readLeaderIds(Set<TopicPartition> partitions) {
     Map<TopicPartition, Integer> leaderIds = new HashMap<>();
     for (String topic : partitions.stream().map(TopicPartition::topic).distinct().toList()) {

@@ -189,7 +189,7 @@ class KafkaSinkTest {
     String address = fixture.broker.getAddress();
     return new KafkaClients(Map.of("bootstrap.servers", address)) {
       @Override
-      public KafkaConsumer<byte[], byte[]> createConsumer() {
+      KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
         return new KafkaConsumer<>(
             Map.of("bootstrap.servers", address, "isolation.level", "read_committed"),
             new ByteArrayDeserializer(),

@@ -70,6 +70,23 @@ class StaleBrokerTest {
   }
 
   @Test
+  void sinkReadsCursorFromLeaderWhileBootstrapServerStaysStale() throws InterruptedException {
+    writeBatches(staleBroker.getClients(), 1);
+    writeBatches(fixture.broker.getClients(), 5);
+    var clients =
+        new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+          @Override
+          public KafkaConsumer<byte[], byte[]> createConsumer() {
+            return staleBroker.getClients().createConsumer();
+          }
+        };
+
+    try (TransactionWriter writer = createWriter(clients)) {
+      assertThat(writer.claimSink()).isEqualTo(Map.of(0, new Position(5, HISTORY_ID)));
+    }
+  }
+
+  @Test
   void runningSinkKeepsLatestCursorAfterFailedTransaction() throws Exception {
     // Both brokers have the same log, until the second instance has claimed the sink.
     writeBatches(fixture.broker.getClients(), 1);
@@ -129,10 +146,10 @@ class StaleBrokerTest {
       }
 
       @Override
-      public KafkaConsumer<byte[], byte[]> createConsumer() {
+      KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
         return staleConsumerCount.getAndDecrement() > 0
             ? staleBroker.getClients().createConsumer()
-            : super.createConsumer();
+            : super.createConsumer(bootstrapServers);
       }
     };
   }

@@ -298,10 +298,10 @@ class TransactionWriterTest {
           new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
             // Runs between the successor's initialization and its first commit.
             @Override
-            public KafkaConsumer<byte[], byte[]> createConsumer() {
+            KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
               assertThatThrownBy(() -> first.writeBatches(List.of(createBatch(1, "stale"))))
                   .hasMessageContaining("superseded");
-              return super.createConsumer();
+              return super.createConsumer(bootstrapServers);
             }
           };
 
