@@ -35,7 +35,8 @@ epoch. An unreachable broker that Kafka still lists delays that by up to `reques
 That alone still failed the reproduction, with "dockslip-cursors-0 stayed at offset 9 of 12 for 30 s" in each attempt. The fix of S2
 replaces the producer when a connection closes during a commit, as the one to the former leader does, and the new producer reads the
 cursor. Each new consumer started at the only bootstrap server, which was the former leader, and never learned of the current one. That
-consumer now starts at the leader that has acknowledged the barrier.
+consumer now starts at the leader that has acknowledged the barrier. With both changes, 3 of 3 runs had each of 3,000 records once;
+one had all brokers as bootstrap servers.
 
 **Test.** `TransactionMarkersTest`, with a stub as the former leader, and
 `StaleBrokerTest.sinkReadsCursorFromLeaderWhileBootstrapServerStaysStale`.
