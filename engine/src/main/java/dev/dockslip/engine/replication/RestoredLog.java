@@ -5,6 +5,7 @@ import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.state.Checkpoint;
+import java.util.List;
 import java.util.Map;
 
 /** The log of a node that founds a timeline from an archive. */
@@ -20,8 +21,13 @@ public final class RestoredLog {
   public static void bootstrap(
       LogStore logStore, int nodeId, Placement placement, Map<Integer, Checkpoint> checkpoints) {
     LogTrust.bootstrap(logStore, nodeId, placement);
-    long term = Terms.getFirstTerm(Placement.getRecoveryId(placement.timelineId()));
+    int recoveryId = Placement.getRecoveryId(placement.timelineId());
+    long term = Terms.getFirstTerm(recoveryId);
     NodeMetadata metadata = new NodeMetadata(logStore);
+    // A node of the old cluster that starts again remembers boots of this node id. A higher boot
+    // number keeps them from counting as evidence of a rollback.
+    long bootNumber = RecoveryIds.getRecoveryTime(recoveryId).toEpochMilli();
+    metadata.putBootStarts(List.of(new DiskPosition(bootNumber, 0, logStore.getWrittenPosition())));
     for (Placement.Partition group : placement.listGroups(nodeId)) {
       metadata.putHardState(group.id(), new HardState(term, 0, /* recovering= */ false));
     }
