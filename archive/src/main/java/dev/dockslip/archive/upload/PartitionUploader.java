@@ -83,6 +83,9 @@ final class PartitionUploader implements LogUploader {
   private boolean isBusy;
   private boolean isClosed;
 
+  /** Written by a request's thread. */
+  private volatile boolean isSuperseded;
+
   /** Whether the last segment was full, and so ended before the commit index. */
   private boolean isBehind;
 
@@ -119,6 +122,11 @@ final class PartitionUploader implements LogUploader {
   }
 
   @Override
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
+  @Override
   public void close() {
     isClosed = true;
     cancelCheckpoints();
@@ -145,7 +153,8 @@ final class PartitionUploader implements LogUploader {
 
   private void checkTimeline() throws IOException {
     long lastId = node.archive.findLastTimelineId();
-    if (lastId > timeline.id()) {
+    isSuperseded = lastId > timeline.id();
+    if (isSuperseded) {
       throw new ArchiveException(
           "the cluster was restored or recovered as timeline %s, and this node still has timeline %s"
               .formatted(Timeline.formatId(lastId), Timeline.formatId(timeline.id())));

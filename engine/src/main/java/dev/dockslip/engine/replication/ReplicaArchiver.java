@@ -128,7 +128,8 @@ final class ReplicaArchiver implements UploadSource {
             /* enabled= */ true,
             Math.max(0, getWallClockMillis() - archivedTimeMillis),
             backlogBytes,
-            archive.getMaxBacklogBytes(),
+            // Input that a superseded cluster acknowledged would be lost to its successor.
+            uploader.isSuperseded() ? 0 : archive.getMaxBacklogBytes(),
             uploader.describeProblem()));
   }
 

@@ -2,18 +2,22 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A node of the old cluster starts with its data, at the address of a restored cluster's member. */
+/** Nodes of the old cluster run beside the restored one. */
 class SupersededNodeTest extends ArchiveScenario {
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(10);
 
+  /** The old node has the address of a member of the restored cluster. */
   @Test
   void restoredMajorityKeepsServingItsOwnHistory() throws IOException {
     startCluster();
@@ -35,5 +39,28 @@ class SupersededNodeTest extends ArchiveScenario {
     processEvent("key", "new");
     assertThat(readCount("key")).isEqualTo(2);
     assertThat(node.listWaitReasons()).anyMatch(reason -> reason.contains("a copy is kept"));
+  }
+
+  @Test
+  void oldClusterRefusesInputOnceTheRestoredOneHasStarted() throws IOException {
+    startCluster();
+    runFor(SETTLE_DURATION);
+    long timelineId = savePlan(RestoreTarget.LATEST).timelineId();
+    runFor(SETTLE_DURATION);
+    processEvent("key", "accepted while the plan can be abandoned");
+
+    // The first upload of the restored cluster, which this one cannot reach.
+    getArchive()
+        .addTimeline(
+            Timeline.create(
+                cluster.getPlacement().withTimelineId(timelineId), getTrueTime().toEpochMilli()));
+    runFor(archive.settings().getMaxSilence().plus(SETTLE_DURATION));
+    CompletableFuture<Outcome> outcome = submitEvent("key", "refused");
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(outcome).isNotDone();
+    assertThat(readCount("key")).isEqualTo(1);
+    assertThat(readPartitionStatus().inputRefusal())
+        .contains("restored or recovered as timeline " + Timeline.formatId(timelineId));
   }
 }
