@@ -3,6 +3,7 @@ package dev.dockslip.api.codec;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.dockslip.api.dialect.AbsentProperties;
+import dev.dockslip.api.dialect.BackingFields;
 import dev.dockslip.api.dialect.NameSpellings;
 import dev.dockslip.api.dialect.ScalarSpellings;
 import dev.dockslip.api.dialect.TimeNumbers;
@@ -158,7 +159,7 @@ final class Mappers {
     modifiers.addAll(
         isState
             ? List.of(new DerivedProperties())
-            : List.of(new NameSpellings(options.contains(Option.SPELLINGS)), new StrictDates()));
+            : List.of(new NameSpellings(options.contains(Option.SPELLINGS)), new BackingFields(), new StrictDates()));
     modifiers.add(new AbsentProperties(isState || isLegacy, ConstructorlessClasses::isAllocator));
     modifiers.add(new ConstructorlessClasses());
     return modifiers;

@@ -72,10 +72,14 @@ final class BufferedObject {
   }
 
   boolean hasEqualValues(String firstName, String secondName, DeserializationContext context) {
+    return getValue(firstName, context).equals(getValue(secondName, context));
+  }
+
+  JsonNode getValue(String name, DeserializationContext context) {
     if (tree == null) {
       tree = context.readTree(createParser(context));
     }
-    return tree.path(firstName).equals(tree.path(secondName));
+    return tree.path(name);
   }
 
   boolean hasValue(JsonToken token) {

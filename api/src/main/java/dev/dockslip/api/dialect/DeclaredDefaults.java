@@ -28,6 +28,8 @@ final class DeclaredDefaults {
 
   private final Class<?> type;
   private final @Nullable PrimaryConstructor primary;
+  private final List<PrimaryConstructor> javaConstructors;
+  private final @Nullable BuilderConstructor builderConstructor;
   private final List<Field> fields;
   private final Map<Field, Provider> providers = new HashMap<>();
   private final @Nullable Constructor<?> blankConstructor;
@@ -42,6 +44,8 @@ final class DeclaredDefaults {
     this.type = type;
     primary = PrimaryConstructor.findConstructor(type).orElse(null);
     isKotlin = PrimaryConstructor.isKotlinClass(type);
+    javaConstructors = isKotlin ? List.of() : PrimaryConstructor.listCandidates(type);
+    builderConstructor = BuilderConstructor.findConstructor(type).orElse(null);
     blankConstructor =
         Arrays.stream(type.getDeclaredConstructors())
             .filter(each -> each.getParameterCount() == 0 && each.trySetAccessible())
@@ -121,20 +125,44 @@ final class DeclaredDefaults {
   /** Only types relate parameters to fields, so the result must confirm that relation. */
   private Object callConstructor(Object value, Set<Field> absentFields)
       throws ReflectiveOperationException {
-    if (primary != null) {
-      Object initialized = primary.createInstance(value, absentFields);
+    PrimaryConstructor selected = selectConstructor(absentFields);
+    if (selected != null) {
+      Object initialized = selected.createInstance(value, absentFields);
       boolean keepsArguments = true;
-      for (Field field : primary.fields()) {
+      for (Field field : selected.fields()) {
         keepsArguments &=
             absentFields.contains(field)
                 || Objects.deepEquals(field.get(value), field.get(initialized));
       }
-      if (keepsArguments) {
+      boolean hasNoDefault = !isKotlin;
+      for (Field field : absentFields) {
+        hasNoDefault &= isZero(field, initialized);
+      }
+      if (keepsArguments || hasNoDefault) {
         return initialized;
       }
+    } else if (builderConstructor != null) {
+      return builderConstructor.createInstance(value, fields, absentFields);
     }
     throw new InstantiationException(
         "the class may initialize it, but has no constructor that takes its first fields in their order, or no parameters");
+  }
+
+  /** A parameter would overwrite the initializer of an absent field, unless that is final. */
+  private @Nullable PrimaryConstructor selectConstructor(Set<Field> absentFields) {
+    PrimaryConstructor selected = primary;
+    long minOverwrittenCount = Long.MAX_VALUE;
+    for (PrimaryConstructor candidate : javaConstructors) {
+      long overwrittenCount =
+          candidate.fields().stream()
+              .filter(field -> absentFields.contains(field) && !Modifier.isFinal(field.getModifiers()))
+              .count();
+      if (overwrittenCount < minOverwrittenCount) {
+        minOverwrittenCount = overwrittenCount;
+        selected = candidate;
+      }
+    }
+    return selected;
   }
 
   private boolean takesParameters() {

@@ -154,7 +154,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
         : deserializer;
   }
 
-  private static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
+  static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
     if (deserializer instanceof DelegatingDeserializer) {
       return findBean(deserializer.getDelegatee());
     }
@@ -176,10 +176,19 @@ public final class NameSpellings extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
+      return super.deserialize(renameProperties(parser, context), context);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context, Object target) {
+      return super.deserialize(renameProperties(parser, context), context, target);
+    }
+
+    private JsonParser renameProperties(JsonParser parser, DeserializationContext context) {
       BeanDeserializerBase bean = findBean(_delegatee);
       BufferedObject object = bean == null ? null : BufferedObject.readObject(parser, context);
       if (bean == null || object == null) {
-        return super.deserialize(parser, context);
+        return parser;
       }
       Set<String> unknownNames = new HashSet<>(object.getNames());
       unknownNames.removeAll(names.ignoredNames);
@@ -201,7 +210,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
           && object.hasValue(JsonToken.START_OBJECT)) {
         JsonParser content = object.createParser(context);
         content.nextValue();
-        return deserialize(content, context);
+        return renameProperties(content, context);
       }
       Map<String, Set<String>> propertiesBySpelling = new HashMap<>(names.propertiesBySpelling);
       absentNames.forEach(
@@ -222,7 +231,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
           }
         }
       }
-      return super.deserialize(object.createParser(context, newNames), context);
+      return object.createParser(context, newNames);
     }
   }
 }

@@ -31,16 +31,22 @@ public record PrimaryConstructor(Constructor<?> constructor, List<Field> fields)
       new ClassValue<>() {
         @Override
         protected Optional<PrimaryConstructor> computeValue(Class<?> type) {
-          return Arrays.stream(type.getDeclaredConstructors())
-              .filter(candidate -> !candidate.isSynthetic())
-              .flatMap(candidate -> matchFields(candidate).stream())
-              .max(Comparator.comparingInt(primary -> primary.fields.size()));
+          return listCandidates(type).stream().findFirst();
         }
       };
 
   /** Returns the primary constructor of {@code type}, if it has one. */
   public static Optional<PrimaryConstructor> findConstructor(Class<?> type) {
     return BY_CLASS.get(type);
+  }
+
+  /** Returns the constructors whose parameters match fields of {@code type}, the longest first. */
+  static List<PrimaryConstructor> listCandidates(Class<?> type) {
+    return Arrays.stream(type.getDeclaredConstructors())
+        .filter(candidate -> !candidate.isSynthetic())
+        .flatMap(candidate -> matchFields(candidate).stream())
+        .sorted(Comparator.comparingInt(candidate -> -candidate.fields.size()))
+        .toList();
   }
 
   /** Returns whether the Kotlin compiler has generated {@code type}. */

@@ -157,7 +157,11 @@ public final class TimeNumbers extends ValueDeserializerModifier {
       double magnitude = Math.abs(number.doubleValue());
       boolean isDate = MILLISECOND_TYPES.contains(handledType());
       boolean isMillisecondShape = format.getShape() == JsonFormat.Shape.NUMBER_INT;
-      if (magnitude == 0 || (number.scale() == NANOSECOND_DIGITS && !isDate)) {
+      boolean isJacksonForm =
+          number.scale() == NANOSECOND_DIGITS
+              && !isDate
+              && (magnitude < YEAR_10000_SECONDS || isState || format.hasShape() || handledType() == Duration.class);
+      if (magnitude == 0 || isJacksonForm) {
         return ChronoUnit.SECONDS;
       } else if (handledType() == Duration.class) {
         return isMillisecondShape ? ChronoUnit.MILLIS : null;

@@ -1,0 +1,174 @@
+package dev.dockslip.api.dialect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonMerge;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.dockslip.api.Codec;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** An event of an ordinary Java class keeps its data and its defaults, or is undecodable. */
+class HandwrittenClassTest {
+  static final class Customer {
+    private final String mName;
+    private final List<String> tagList = new ArrayList<>();
+
+    Customer(String name) {
+      mName = name;
+    }
+
+    public String getName() {
+      return mName;
+    }
+
+    public List<String> getTags() {
+      return tagList;
+    }
+  }
+
+  @Test
+  void propertyThatOnlyAGetterNamesIsNotDropped() {
+    assertThatThrownBy(() -> decodeJson(Customer.class, "{'name':'Ada'}"))
+        .hasMessageContainingAll("\"name\"", "mName", "@JsonProperty");
+    assertThatThrownBy(() -> decodeJson(Customer.class, "{'mName':'Ada','tags':['new']}"))
+        .hasMessageContainingAll("\"tags\"", "tagList");
+    assertThat(decodeJson(Customer.class, "{'name':null,'tags':[]}").getTags()).isEmpty();
+  }
+
+  @Test
+  void valueWithBackingFieldsComesBackEqual() {
+    Codec<Customer> codec = Codec.json(Customer.class);
+    Customer customer = new Customer("Ada");
+    customer.getTags().add("new");
+
+    assertThat(codec.decode(codec.encode(customer))).usingRecursiveComparison().isEqualTo(customer);
+  }
+
+  @JsonIgnoreProperties(value = "label", allowGetters = true)
+  static final class Supplier {
+    @JsonProperty("name")
+    private String mName;
+
+    private String code;
+
+    public String getName() {
+      return mName;
+    }
+
+    public String getLabel() {
+      return code;
+    }
+  }
+
+  @Test
+  void annotationsBindOrIgnoreAGettersProperty() {
+    assertThat(decodeJson(Supplier.class, "{'name':'Ada','label':'x'}").getName()).isEqualTo("Ada");
+  }
+
+  static final class Parcel {
+    String id;
+    String unit = "kg";
+
+    Parcel(String id) {
+      this.id = id;
+    }
+
+    Parcel(String id, String unit) {
+      this.id = id;
+      this.unit = unit;
+    }
+  }
+
+  @Test
+  void longerConstructorDoesNotOverwriteAnInitializer() {
+    assertThat(decodeJson(Parcel.class, "{'id':'p'}").unit).isEqualTo("kg");
+    assertThat(decodeJson(Parcel.class, "{'id':'p','unit':null}").unit).isNull();
+  }
+
+  static final class Scan {
+    final String code;
+    String note;
+
+    Scan(String code) {
+      this.code = code.toUpperCase(Locale.ROOT);
+    }
+  }
+
+  @Test
+  void propertyWithoutAnInitializerMayBeAbsentIfTheConstructorConvertsAnother() {
+    Scan scan = decodeJson(Scan.class, "{'code':'s'}");
+
+    assertThat(scan.code).isEqualTo("s");
+    assertThat(scan.note).isNull();
+  }
+
+  static final class Order {
+    final String id;
+    final String note;
+    final int count;
+
+    Order(Builder builder) {
+      id = Objects.requireNonNull(builder.id);
+      note = builder.note;
+      count = builder.count;
+    }
+
+    static final class Builder {
+      String id;
+      String note;
+      int count = 1;
+    }
+  }
+
+  @Test
+  void absentPropertyGetsTheDefaultOfTheBuilder() {
+    Order order = decodeJson(Order.class, "{'id':'o'}");
+
+    assertThat(order.id).isEqualTo("o");
+    assertThat(order.note).isNull();
+    assertThat(order.count).isEqualTo(1);
+    assertThat(decodeJson(Order.class, "{'id':'o','count':0}").count).isZero();
+    assertThatThrownBy(() -> decodeJson(Order.class, "{'count':2}"))
+        .hasMessageContaining("[id, note]");
+  }
+
+  static final class Amount {
+    long amountCents;
+    String currency;
+  }
+
+  static final class Payment {
+    @JsonMerge Amount amount = new Amount();
+  }
+
+  @Test
+  void mergedPropertyReadsOtherSpellings() {
+    assertThat(decodeJson(Payment.class, "{'amount':{'amount_cents':1250}}").amount.amountCents)
+        .isEqualTo(1250);
+  }
+
+  record Ping(Instant time, @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant expiry) {}
+
+  @Test
+  void millisecondsWithNineDecimalsAreNotReadAsSeconds() {
+    Codec<Ping> codec = Codec.json(Ping.class);
+    Ping ping = new Ping(Instant.MAX, Instant.MAX);
+
+    assertThatThrownBy(() -> decodeJson(Ping.class, "{'time':1782896400000.000000000}"))
+        .hasMessageContaining("@NumericTime");
+    assertThat(codec.decode(codec.encode(ping))).isEqualTo(ping);
+  }
+
+  private static <T> T decodeJson(Class<T> type, String json) {
+    return Codec.json(type).decode(json.replace('\'', '"').getBytes(UTF_8));
+  }
+}
