@@ -72,6 +72,10 @@ final class PartitionReader {
   private long acknowledgedSequence;
   private long acknowledgeTimeNanos;
   private boolean taskRunning;
+
+  /** A rebalance outlasts an outage, during which the next owner could not claim either. */
+  private Duration releaseTimeout = PartitionCall.NO_TIMEOUT;
+
   private final ArrayDeque<FetchedBlock> prefetchedBlocks = new ArrayDeque<>();
   private int prefetchedBytes;
 
@@ -104,6 +108,16 @@ final class PartitionReader {
       state = State.STOPPING;
       cancelRead();
       advance();
+    }
+  }
+
+  /** Like {@link #stop}, but gives up an acknowledgement that takes longer than {@code timeout}. */
+  void close(Duration timeout) {
+    releaseTimeout = timeout;
+    if (state == State.RELEASING) {
+      releasePartition();
+    } else {
+      stop();
     }
   }
 
@@ -305,7 +319,7 @@ final class PartitionReader {
     if (handledCursor.sequence() > acknowledgedSequence) {
       // If this fails, the next owner resumes from an earlier cursor.
       sendAcknowledgement(
-          SubscriptionMember.RELEASE_TIMEOUT, this::finishRelease, cause -> finishRelease());
+          releaseTimeout, this::finishRelease, cause -> finishRelease());
     } else {
       finishRelease();
     }

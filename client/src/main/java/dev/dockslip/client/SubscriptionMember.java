@@ -31,7 +31,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** How long a closing instance tries to acknowledge, and then to leave the member list. */
-  static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Router router;
   private final ClientLoop loop;
@@ -83,7 +83,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     if (readers.isEmpty()) {
       leave();
     } else {
-      List.copyOf(readers.values()).forEach(PartitionReader::stop);
+      List.copyOf(readers.values()).forEach(reader -> reader.close(RELEASE_TIMEOUT));
     }
   }
 

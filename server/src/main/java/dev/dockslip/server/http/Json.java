@@ -61,11 +61,14 @@ public final class Json {
   }
 
   public static byte[] removeByteOrderMark(byte[] bytes) {
-    int length = BYTE_ORDER_MARK.length;
-    return Arrays.mismatch(bytes, BYTE_ORDER_MARK) == length
-            || Arrays.equals(bytes, BYTE_ORDER_MARK)
-        ? Arrays.copyOfRange(bytes, length, bytes.length)
-        : bytes;
+    int start = skipByteOrderMark(bytes, 0);
+    return start == 0 ? bytes : Arrays.copyOfRange(bytes, start, bytes.length);
+  }
+
+  /** Returns the index after a byte order mark at {@code start}, or else {@code start}. */
+  public static int skipByteOrderMark(byte[] bytes, int start) {
+    int end = Math.min(bytes.length, start + BYTE_ORDER_MARK.length);
+    return Arrays.equals(bytes, start, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? end : start;
   }
 
   /** Returns why {@code bytes} are not exactly one JSON value, or null if they are. */

@@ -43,8 +43,13 @@ public final class EventLineParser {
     int start = 0;
     for (int index = 0; index < bytes.length; index++) {
       if (bytes[index] == '\n') {
-        extendLine(bytes, start, index);
-        finishLine();
+        // Only the first line can have begun in an earlier chunk.
+        if (start > 0 && isBlank(bytes, start, index)) {
+          lineNumber = Math.incrementExact(lineNumber);
+        } else {
+          extendLine(bytes, start, index);
+          finishLine();
+        }
         start = index + 1;
       }
     }
@@ -54,6 +59,16 @@ public final class EventLineParser {
   /** Parses the last line, which needs no line break. */
   public void finishInput() {
     finishLine();
+  }
+
+  /** A compressed batch can hold millions of blank lines, which must not cost a parser each. */
+  private static boolean isBlank(byte[] bytes, int start, int end) {
+    for (int index = Json.skipByteOrderMark(bytes, start); index < end; index++) {
+      if (bytes[index] != ' ' && bytes[index] != '\t' && bytes[index] != '\r') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void extendLine(byte[] bytes, int start, int end) {

@@ -56,6 +56,45 @@ class ConsumerHandoverTest extends SimulatedScenario {
     assertThat(handledEmits).doesNotHaveDuplicates().hasSize(roundCount * KEYS.size());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 4", "1000, 20", "3000, 20", "3000, 60"})
+  void rebalanceThatAnOutageInterruptsRepeatsNothing(int handlerMillis, int outageSeconds) {
+    startCluster();
+    Duration handlerDuration = Duration.ofMillis(handlerMillis);
+    subscribe(new SimulatedClient(cluster, CLIENT_HOST + "first"), handlerDuration);
+    runFor(handlerDuration.multipliedBy(partitionCount + 2L));
+    submitRounds(2);
+    subscribe(new SimulatedClient(cluster, CLIENT_HOST + "second"), handlerDuration);
+    submitRounds(3);
+
+    cluster.getNodes().forEach(node -> node.kill());
+    runFor(Duration.ofSeconds(outageSeconds));
+    cluster.getNodes().forEach(node -> node.start());
+
+    runFor(handlerDuration.multipliedBy(4L * partitionCount));
+    waitUntil("all emits are handled", () -> handledEmits.size() >= roundCount * KEYS.size());
+    assertThat(handledEmits).doesNotHaveDuplicates().hasSize(roundCount * KEYS.size());
+  }
+
+  @Test
+  void closeEndsARebalanceThatAnOutageHasInterrupted() {
+    startCluster();
+    Duration handlerDuration = Duration.ofSeconds(1);
+    OutputConsumer first =
+        subscribe(new SimulatedClient(cluster, CLIENT_HOST + "first"), handlerDuration);
+    runFor(handlerDuration.multipliedBy(partitionCount + 2L));
+    submitRounds(2);
+    subscribe(new SimulatedClient(cluster, CLIENT_HOST + "second"), handlerDuration);
+    submitRounds(3);
+    cluster.getNodes().forEach(node -> node.kill());
+    runFor(Duration.ofSeconds(30));
+
+    var closing = first.closeAsync();
+    runFor(Duration.ofSeconds(11));
+
+    assertThat(closing).isCompleted();
+  }
+
   @Test
   void partitionsOfACrashedInstanceAreTakenOver() {
     startCluster();
