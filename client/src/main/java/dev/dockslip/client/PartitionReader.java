@@ -318,8 +318,7 @@ final class PartitionReader {
     cancelAcknowledgement();
     if (handledCursor.sequence() > acknowledgedSequence) {
       // If this fails, the next owner resumes from an earlier cursor.
-      sendAcknowledgement(
-          releaseTimeout, this::finishRelease, cause -> finishRelease());
+      sendAcknowledgement(releaseTimeout, this::finishRelease, cause -> finishRelease());
     } else {
       finishRelease();
     }

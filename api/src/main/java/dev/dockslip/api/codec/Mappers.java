@@ -159,7 +159,10 @@ final class Mappers {
     modifiers.addAll(
         isState
             ? List.of(new DerivedProperties())
-            : List.of(new NameSpellings(options.contains(Option.SPELLINGS)), new BackingFields(), new StrictDates()));
+            : List.of(
+                new NameSpellings(options.contains(Option.SPELLINGS)),
+                new BackingFields(),
+                new StrictDates()));
     modifiers.add(new AbsentProperties(isState || isLegacy, ConstructorlessClasses::isAllocator));
     modifiers.add(new ConstructorlessClasses());
     return modifiers;

@@ -42,7 +42,10 @@ public final class BackingFields extends ValueDeserializerModifier {
       return deserializer;
     }
     Set<String> ignoredNames =
-        config.getAnnotationIntrospector().findPropertyIgnoralByName(config, description.getClassInfo()).getIgnored();
+        config
+            .getAnnotationIntrospector()
+            .findPropertyIgnoralByName(config, description.getClassInfo())
+            .getIgnored();
     Map<String, AnnotatedMember> gettersByName = new HashMap<>();
     Set<String> fieldNames = new HashSet<>();
     for (BeanPropertyDefinition property : description.get().findProperties()) {

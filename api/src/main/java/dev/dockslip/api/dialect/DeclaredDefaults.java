@@ -155,7 +155,8 @@ final class DeclaredDefaults {
     for (PrimaryConstructor candidate : javaConstructors) {
       long overwrittenCount =
           candidate.fields().stream()
-              .filter(field -> absentFields.contains(field) && !Modifier.isFinal(field.getModifiers()))
+              .filter(
+                  field -> absentFields.contains(field) && !Modifier.isFinal(field.getModifiers()))
               .count();
       if (overwrittenCount < minOverwrittenCount) {
         minOverwrittenCount = overwrittenCount;

@@ -160,7 +160,10 @@ public final class TimeNumbers extends ValueDeserializerModifier {
       boolean isJacksonForm =
           number.scale() == NANOSECOND_DIGITS
               && !isDate
-              && (magnitude < YEAR_10000_SECONDS || isState || format.hasShape() || handledType() == Duration.class);
+              && (magnitude < YEAR_10000_SECONDS
+                  || isState
+                  || format.hasShape()
+                  || handledType() == Duration.class);
       if (magnitude == 0 || isJacksonForm) {
         return ChronoUnit.SECONDS;
       } else if (handledType() == Duration.class) {

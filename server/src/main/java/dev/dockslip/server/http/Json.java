@@ -68,7 +68,9 @@ public final class Json {
   /** Returns the index after a byte order mark at {@code start}, or else {@code start}. */
   public static int skipByteOrderMark(byte[] bytes, int start) {
     int end = Math.min(bytes.length, start + BYTE_ORDER_MARK.length);
-    return Arrays.equals(bytes, start, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? end : start;
+    return Arrays.equals(bytes, start, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+        ? end
+        : start;
   }
 
   /** Returns why {@code bytes} are not exactly one JSON value, or null if they are. */
