@@ -2,8 +2,11 @@ package dev.dockslip.api.codec;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -26,11 +29,11 @@ final class Constants extends ValueDeserializerModifier {
     return !HOLDERS.get(type).isEmpty();
   }
 
-  /** Returns the static field that holds {@code value}, or null. */
+  /** Returns the static field that holds {@code value}, also as an element, or null. */
   @SuppressWarnings("ReferenceEquality")
   static @Nullable Field findHolder(Object value) {
     for (Field holder : HOLDERS.get(value.getClass())) {
-      if (Classes.readField(holder, holder.getDeclaringClass()) == value) {
+      if (streamInstances(Classes.readField(holder, holder.getDeclaringClass())).anyMatch(instance -> instance == value)) {
         return holder;
       }
     }
@@ -76,9 +79,26 @@ final class Constants extends ValueDeserializerModifier {
         .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
         .filter(field -> Modifier.isStatic(field.getModifiers()))
         .filter(field -> Modifier.isFinal(field.getModifiers()) || isInstanceControlled)
-        .filter(field -> !Classes.isOpaque(field.getType()))
-        .filter(field -> field.getType().isAssignableFrom(type) && field.trySetAccessible())
+        .filter(field -> (!Classes.isOpaque(field.getType()) && field.getType().isAssignableFrom(type)) || (isInstanceControlled && isRegistry(field, type)))
+        .filter(Field::trySetAccessible)
         .toList();
+  }
+
+  /** Returns whether {@code field} is declared as an array, collection or map of {@code type}. */
+  private static boolean isRegistry(Field field, Class<?> type) {
+    return field.getType().getComponentType() == type
+        || ((Collection.class.isAssignableFrom(field.getType()) || Map.class.isAssignableFrom(field.getType()))
+            && field.getGenericType() instanceof ParameterizedType declared
+            && Arrays.asList(declared.getActualTypeArguments()).contains(type));
+  }
+
+  private static Stream<?> streamInstances(@Nullable Object content) {
+    if (content instanceof Map<?, ?> map) {
+      return Stream.concat(Stream.of(map), map.values().stream());
+    } else if (content instanceof Collection<?> collection) {
+      return Stream.concat(Stream.of(collection), collection.stream());
+    }
+    return content instanceof Object[] array ? Arrays.stream(array) : Stream.ofNullable(content);
   }
 
   private static Stream<Class<?>> streamHierarchy(Class<?> type) {

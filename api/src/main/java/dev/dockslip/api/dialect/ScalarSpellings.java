@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -54,6 +56,8 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
   private static final Pattern INTEGER_TEXT =
       Pattern.compile("[+-]?\\d{1,1000}(\\.(0{1,2}|0{4,1000}))?");
 
+  private static final Pattern UUID_DIGITS = Pattern.compile("(\\p{XDigit}{16})(\\p{XDigit}{16})");
+
   /** From here on, a sender that held the integer in a double may have rounded it. */
   private static final double MIN_ROUNDED_DOUBLE = 0x1p53;
 
@@ -71,6 +75,8 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
           deserializer, (parser, context) -> readInteger(parser, context, deserializer));
     } else if (type == boolean.class || type == Boolean.class) {
       return new Deserializer(deserializer, (parser, context) -> readBoolean(parser.getString()));
+    } else if (type == UUID.class) {
+      return new Deserializer(deserializer, (parser, context) -> readUuid(parser.getString()));
     } else if (TimeSpellings.isTimeType(type)) {
       return new Deserializer(
           deserializer,
@@ -174,6 +180,13 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
       return true;
     }
     return FALSE_TEXTS.contains(normalized) ? Boolean.FALSE : null;
+  }
+
+  private static @Nullable UUID readUuid(String text) {
+    Matcher halves = UUID_DIGITS.matcher(text);
+    return halves.matches()
+        ? new UUID(Long.parseUnsignedLong(halves.group(1), 16), Long.parseUnsignedLong(halves.group(2), 16))
+        : null;
   }
 
   /** A Kotlin value class in a collection is an object, and other programs send its content. */

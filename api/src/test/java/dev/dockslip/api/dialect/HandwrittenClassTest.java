@@ -9,12 +9,16 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dockslip.api.Codec;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.DatabindException;
 
 /** An event of an ordinary Java class keeps its data and its defaults, or is undecodable. */
 class HandwrittenClassTest {
@@ -166,6 +170,56 @@ class HandwrittenClassTest {
     assertThatThrownBy(() -> decodeJson(Ping.class, "{'time':1782896400000.000000000}"))
         .hasMessageContaining("@NumericTime");
     assertThat(codec.decode(codec.encode(ping))).isEqualTo(ping);
+  }
+
+  static final class Unit {
+    static final Unit KILOGRAM = new Unit("kg");
+    static final Unit[] LARGE_UNITS = {KILOGRAM, new Unit("t")};
+    static final List<Unit> SMALL_UNITS = List.of(new Unit("g"));
+    static final Map<String, Unit> UNITS_BY_SYMBOL = Map.of("lb", new Unit("lb"));
+
+    final String symbol;
+
+    private Unit(String symbol) {
+      this.symbol = symbol;
+    }
+  }
+
+  record Weight(Unit unit) {}
+
+  @Test
+  void instanceInItsClassesRegistryIsNotWrittenAsACopy() {
+    for (Codec<Weight> codec : List.of(Codec.json(Weight.class), Codec.strictJson(Weight.class))) {
+      for (Unit unit :
+          List.of(Unit.LARGE_UNITS[1], Unit.SMALL_UNITS.get(0), Unit.UNITS_BY_SYMBOL.get("lb"))) {
+        assertThatThrownBy(() -> codec.encode(new Weight(unit)))
+            .hasMessageContaining("another instance");
+      }
+      assertThat(codec.decode(codec.encode(new Weight(Unit.KILOGRAM))).unit())
+          .isSameAs(Unit.KILOGRAM);
+      assertThat(codec.decode(codec.encode(new Weight(new Unit("oz")))).unit().symbol)
+          .isEqualTo("oz");
+    }
+  }
+
+  record Reading(UUID id, int[] counts, Boolean isInsured) {}
+
+  @Test
+  void uuidMayOmitItsHyphens() {
+    assertThat(decodeJson(Reading.class, "{'id':'550E8400e29b41d4a716446655440000'}").id())
+        .isEqualTo(UUID.fromString("550e8400-e29b-41d4-a716-446655440000"));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SPELLING-F1", type = DatabindException.class, message = "Floating")
+  void elementOfAPrimitiveArrayMayHaveAnotherSpelling() {
+    assertThat(decodeJson(Reading.class, "{'counts':[1.0]}").counts()).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SPELLING-F2", type = DatabindException.class, message = "Boolean")
+  void objectIsNoSpellingOfAnAbsentBoolean() {
+    assertThat(decodeJson(Reading.class, "{'insured':{'by':'x'}}").isInsured()).isNull();
   }
 
   private static <T> T decodeJson(Class<T> type, String json) {

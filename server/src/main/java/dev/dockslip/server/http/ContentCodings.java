@@ -22,6 +22,9 @@ public final class ContentCodings {
   private static final Pattern LIST_SEPARATOR = Pattern.compile("\\s*,\\s*");
   private static final int GZIP_TRAILER_BYTES = 8;
 
+  /** {@link GZIPInputStream#read} calls itself at the end of each member. */
+  private static final int MAX_EMPTY_MEMBER_COUNT = 256;
+
   private ContentCodings() {}
 
   /** Returns the compression codings in the order in which the sender applied them. */
@@ -57,9 +60,15 @@ public final class ContentCodings {
       };
     }
     return new GZIPInputStream(input, bufferSize) {
+      private int recursionDepth;
+
       @Override
       public int read(byte[] target, int offset, int length) throws IOException {
+        if (++recursionDepth > MAX_EMPTY_MEMBER_COUNT) {
+          throw new IOException("about " + MAX_EMPTY_MEMBER_COUNT + " consecutive members are empty");
+        }
         int count = super.read(target, offset, length);
+        recursionDepth = 0;
         return count < 0 ? checkEnd(bytes, inf.getRemaining() - GZIP_TRAILER_BYTES) : count;
       }
     };
