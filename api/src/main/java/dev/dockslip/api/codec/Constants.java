@@ -33,7 +33,8 @@ final class Constants extends ValueDeserializerModifier {
   @SuppressWarnings("ReferenceEquality")
   static @Nullable Field findHolder(Object value) {
     for (Field holder : HOLDERS.get(value.getClass())) {
-      if (streamInstances(Classes.readField(holder, holder.getDeclaringClass())).anyMatch(instance -> instance == value)) {
+      if (streamInstances(Classes.readField(holder, holder.getDeclaringClass()))
+          .anyMatch(instance -> instance == value)) {
         return holder;
       }
     }
@@ -79,7 +80,10 @@ final class Constants extends ValueDeserializerModifier {
         .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
         .filter(field -> Modifier.isStatic(field.getModifiers()))
         .filter(field -> Modifier.isFinal(field.getModifiers()) || isInstanceControlled)
-        .filter(field -> (!Classes.isOpaque(field.getType()) && field.getType().isAssignableFrom(type)) || (isInstanceControlled && isRegistry(field, type)))
+        .filter(
+            field ->
+                (!Classes.isOpaque(field.getType()) && field.getType().isAssignableFrom(type))
+                    || (isInstanceControlled && isRegistry(field, type)))
         .filter(Field::trySetAccessible)
         .toList();
   }
@@ -87,7 +91,8 @@ final class Constants extends ValueDeserializerModifier {
   /** Returns whether {@code field} is declared as an array, collection or map of {@code type}. */
   private static boolean isRegistry(Field field, Class<?> type) {
     return field.getType().getComponentType() == type
-        || ((Collection.class.isAssignableFrom(field.getType()) || Map.class.isAssignableFrom(field.getType()))
+        || ((Collection.class.isAssignableFrom(field.getType())
+                || Map.class.isAssignableFrom(field.getType()))
             && field.getGenericType() instanceof ParameterizedType declared
             && Arrays.asList(declared.getActualTypeArguments()).contains(type));
   }

@@ -185,7 +185,9 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
   private static @Nullable UUID readUuid(String text) {
     Matcher halves = UUID_DIGITS.matcher(text);
     return halves.matches()
-        ? new UUID(Long.parseUnsignedLong(halves.group(1), 16), Long.parseUnsignedLong(halves.group(2), 16))
+        ? new UUID(
+            Long.parseUnsignedLong(halves.group(1), 16),
+            Long.parseUnsignedLong(halves.group(2), 16))
         : null;
   }
 

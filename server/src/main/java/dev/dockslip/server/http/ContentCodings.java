@@ -65,7 +65,8 @@ public final class ContentCodings {
       @Override
       public int read(byte[] target, int offset, int length) throws IOException {
         if (++recursionDepth > MAX_EMPTY_MEMBER_COUNT) {
-          throw new IOException("about " + MAX_EMPTY_MEMBER_COUNT + " consecutive members are empty");
+          throw new IOException(
+              "about " + MAX_EMPTY_MEMBER_COUNT + " consecutive members are empty");
         }
         int count = super.read(target, offset, length);
         recursionDepth = 0;
