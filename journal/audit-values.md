@@ -39,7 +39,7 @@ The check calls the getter instead. That initializes a Kotlin `lazy` property, s
 - State and timer payloads read as before the upgrade. Inbox items differed only by declared defaults and other spellings, and by SPELLING-F2.
 - Resends from before the upgrade were `POSITION_USED`, and were not applied again.
 - With three kills and one SIGTERM, 92,560 events of the Java producer and 38,945 over HTTP were each applied once, in order. No honest resend got `CONFLICT`.
-  None of the 640 Java events and 53 batches with another event was answered as accepted. Two restarts of all nodes gave the same result.
+  None of the 640 Java events and 53 batches with another event was answered as accepted. Restarts of all nodes gave the same result.
 - A conflict above the resume position, with a pipelined batch behind it, got 409 with `unknown`, and the later honest resend was accepted.
 - In the same run, with the fixes, 85 joins and closes delivered each of 131,505 emits once.
 - Batches that expand to 50 MiB or 10 GB got 413 within 0.5 s. With 32 at once, all got 413, but other requests of the node waited for up to 7 s.
