@@ -1,4 +1,62 @@
-# Audit by a new maintainer
+# Audits
+
+## The independent check of format 4
+
+The tester wrote none of the product code. [The short scenarios](ci-verdicts.md) have their own entry.
+
+### Method
+
+A harness that shares no code with `verification` starts three node processes behind TCP proxies. It records what
+Java producers, single events, HTTP events and batches, readers, two subscriptions and a mock service send and receive.
+Each invocation emits its key's hash, so the checker replays every key on a model. The machine's load average was 50 to 250
+on 32 cores, so the runs have 400 to 1,000 events/s and say nothing about speed.
+
+| promise | source | check |
+| --- | --- | --- |
+| An acknowledged input is processed once, in its sender's order; a refused one never; none without a quorum | brief; invariants 1, 6, 11 | outcomes against receipts |
+| Emits arrive once, in order; one writer per key; reads are linearizable | brief; invariants 2, 7 | hash chain, two subscriptions, Java and HTTP reads, journal pages |
+| A call has one id and one request, and a replay sees its result; at-most-once calls are sent at most once | brief; invariants 3 to 5 | the service's log |
+| Messages arrive once, in order; a failed invocation leaves nothing | invariants 1, 6, 9 | receipts, digests of maps and timers |
+| A timer fires once, never early, and within 5 s of its due time or its key's last earlier input | brief; invariant 8 | model of each key's timers |
+| An input from after the due time runs after the timer, also during faults | invariant 8 | submit times, with 100 ms of tolerance |
+| A buffered input from before the due time runs first, under overload | invariant 8 | keys with one producer, behind bursts of 2 ms events |
+| No input from before a firing's watermark runs after it | invariant 8 | the same, for all keys and faults |
+| Overload ends | invariant 15 | each burst drains |
+| Another event under a used position is never acknowledged, and a true resend never conflicts | `docs/clients.md`, `docs/http.md` | Java and HTTP senders that do both |
+| After `restore` or `recover` and a resend, each event, message and timer has taken effect once, and each hold with archived intents has one id | invariant 16, `docs/backup.md` | sums per key, against the source |
+| A value is exact, or is refused | invariant 13 | 172 spellings of events |
+
+Read, but not run here: the rules for abandoned calls, the archive's barrier and cut, and the start's check of the archive.
+Not covered: Kafka, S3, TLS, wrong clocks, rolled-back disks, upgrades, and a restore onto another number of nodes.
+
+### Runs
+
+| commit | seed | faults | size | result |
+| --- | --- | --- | --- | --- |
+| before the merge of credit | 101 | 13: kills, pauses of 30 s, cuts, overload | 283,378 invocations, 44,858 firings | passed |
+| the same | 102 | 4 overloads of about 19 s | 386,829 invocations; 36,656 inputs buffered for over 3 s | **136 late timers, the checker's error**: it counted keys whose earlier input was still buffered when another producer's input fired the timer. The corrected checker was not run on this history |
+| the same | 103 | none | 11,933 firings | passed, but 496 of the hot key's 497 firings were incomplete |
+| before the merge of timers | 1 | 4 restores, one just after a failover and one 5 s after a restore | 61,131 events, 3,707 holds | passed |
+| before the merge of credit | 2 | `recover` with empty nodes, a kill of all nodes, `recover` on a sole survivor, a restore | 50,111 events, 3,038 holds | passed |
+| the same | 104 | 13, with an archive and 7 snapshots | 221,266 invocations | passed |
+| `c9b452f5` | 105 | 15, with an archive, an emptied disk and 13 snapshots | 144,188 invocations | passed |
+
+In the runs with seeds from 101 on, no input overtook a timer by more than 2 ms, and none ran behind a watermark.
+
+### Finds
+
+| find | class | outcome |
+| --- | --- | --- |
+| A key with 100 events/s or more never got a firing with complete inputs, on an idle cluster. A handler that sets an incomplete timer again would never act | other | fixed: the key waits for the clients' answers |
+| A handler that allocates without bound was not quarantined for 2.5 minutes. Its violations were counted per term, and its collections ended each term | availability | fixed: `QuarantineTest.inconclusiveViolationsCountAcrossLeaders` |
+| A `Date` without an offset was read as UTC; snake case under `@JsonUnwrapped`, `late` for a record's `isLate`, and a `@JsonRootName` gave 0 or false; the map keys `"1"` and `"01"` were merged | wrong answer | fixed, and the spellings were run again |
+| After a restore, an open named producer fails with `POSITION_GAP`, where the manual says that it is fenced | documentation | the manual names both |
+
+A wrong guess: that credit would let messages fall behind without bound, since an outbox is one sender among many. In the
+simulator, at 2.5 times the capacity for 40 s, the longest delay was 0.2 s with one producer, 2.6 s with 20, and 3.2 s with six and
+three messages per event. Timers do not wait for a message in an outbox, and the watermark does not show it.
+
+## Audit by a new maintainer
 
 The findings of one pass over the finished system. [Bugs](bugs.md#audit) lists the defects among them.
 

@@ -10,6 +10,7 @@ import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -169,6 +170,23 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     assertThat(readCount(receiverKey)).isEqualTo(1);
     assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "N4", message = "ids of the hold.*Expected size: 1 but was: 2")
+  void resentEventPlacesOneHoldWithoutArchivedIntents() throws IOException {
+    startSenderAndReceiver();
+    store.setUnavailablePrefix(getDirectory(senderKey));
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+
+    restoreCluster(RestoreTarget.LATEST, 3);
+    enableCalls();
+    producer = openProducer(ProducerSettings.named("main"));
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getCallIds()).as("ids of the hold").hasSize(1);
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -133,6 +134,22 @@ class PurgeTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(1));
 
     assertBacklogIsEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "N12", message = "emits of dead letters.*expected: 1L.*but was: 101L")
+  void oldDeadLetterKeepsNoEmitsOfDiscardedOnes() {
+    startClusterThatRejectsEvents();
+    rejectEvents(1, "valuable");
+    rejectEvents(100, "obsolete");
+    Admin admin = client.getAdmin();
+
+    awaitResult(admin.discardDeadLetters("item", "obsolete"));
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(awaitResult(admin.discardEmits("dead-letters")))
+        .as("emits of dead letters")
+        .isEqualTo(1);
   }
 
   @Test

@@ -1,0 +1,46 @@
+# Verdicts that do not depend on speed
+
+## The problem
+
+`ScenarioTest` refused three of seven submissions, and failed on two cores. Its loads were open loops of 1,000 events/s or
+more, its timeout of 90 s "without progress" was a total deadline, and it shared its cores with the module's other tests. A machine
+that processed less than was offered built a backlog that outlasted the deadline. The incomplete history was then reported as
+thousands of lost inputs.
+
+## Decisions
+
+| change | reason, and what was rejected |
+| --- | --- |
+| Progress is a new minimum of the remaining work | Any growing counter would wait forever for a timer that fires again and again |
+| An endless load slows to 10 events/s at 2 s of pending inputs | With a hard limit, a saturated load would submit nothing during a loss of quorum, and that check would be empty. It now requires such inputs |
+| A fault lasts until every partition has acknowledged 10 new inputs | A minimum within a fixed time would be another speed limit. This is stricter than before, when a short run needed no failover at all |
+| A saturated run is throttled while it waits for a handover or a move | Both need a follower under 500 ms behind. A closed loop still saturates the machine; see the first run on two cores |
+| An incomplete history is one violation | The checkers still run, into `partial-check.txt`, because a real loss also ends that way |
+| The second Surefire execution is in a profile without `-Dtest` | That option applies to every execution, so a selected test would run twice |
+| `CostBudgetTest` allows 5% in both directions | Over four seeds, the figures varied by up to 3.3%, and a hot key's row writes by 16%, which has an absolute tolerance. Equality would fail on every change of the random stream |
+
+## Runs
+
+The machine has 32 cores, and eight other developers built and tested on it. No core was exclusive, so "two cores" was often less than one.
+
+| commit | cores | load average | time | result |
+| --- | --- | --- | --- | --- |
+| `62ee85e4` | 16 | up to 172 | 390 s | passed |
+| `62ee85e4` | 2 | up to 172 | 1,786 s | **2 of 16 failed.** `kill`, at about 130 events/s: the restarted node never led again, which led to the throttle. `poison`: the message loop needed 97 s |
+| with the throttle | 2 | 80 | stopped after 12 scenarios | **`poison` failed**: a bug of the quarantine, see the [audit](audit.md#finds) |
+| `819152db` | 16 | 108 | 272 s | **`interfaces` failed**: it expected status 200 for other events under used positions |
+| `819152db` | 16 | 131 | 274 s | **3 failed.** `interfaces` again. `poison`: the input was quarantined for three lost leaders instead of its error. `clock`: the checker allowed 1 s of uncertainty while the two remaining clocks differed by 2 s |
+| `819152db` | 2 | 130 | stopped | **`poison` failed**: the loop's inbox drains while its outbox grows, so the inbox's size was no measure of progress |
+| `be1f0638` | 2 | 249 | stopped after 10 minutes | one scenario had passed, and none had failed |
+| `be1f0638` | 16 | 127 to 196 | 277 s, 438 s | passed |
+
+`SuspectRunTest` slept 500 ms for the guard's thread to allocate its reserve. Without a reserve, 2 of 6 such programs ended in
+`OutOfMemoryError`, and none with a soft array of their own. The test still fails 12 of 12 times without the collection that it tests.
+
+## What still depends on speed
+
+- A cluster must keep a leader at times, with election timeouts of 350 to 500 ms.
+- A node must become ready within 90 s, and the waits for Kafka's processes and the operators' last commands are total deadlines too.
+- `TIMER_ORDER` allows the clocks 1 s of uncertainty during a fault.
+- The tests of `server`, `kafka`, `benchmarks` and the examples have total timeouts of 60 to 300 s. They were searched for
+  sleeps and time limits, but not run on two cores.
