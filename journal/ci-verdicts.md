@@ -33,6 +33,7 @@ The machine has 32 cores, and eight other developers built and tested on it. No 
 | `819152db` | 2 | 130 | stopped | **`poison` failed**: the loop's inbox drains while its outbox grows, so the inbox's size was no measure of progress |
 | `be1f0638` | 2 | 249 | stopped after 10 minutes | one scenario had passed, and none had failed |
 | `be1f0638` | 16 | 127 to 196 | 277 s, 438 s | passed |
+| `be1f0638` | 16 | 180 | 499 s | **`operator` failed**, with 11 inputs behind a watermark. By their keys and times, they are the pinned client's. It started 0.3 s before the cut, at a latency of 3 s, so its registration cannot be assumed to have committed. An input now counts as buffered only after its partition has acknowledged an earlier one |
 
 `SuspectRunTest` slept 500 ms for the guard's thread to allocate its reserve. Without a reserve, 2 of 6 such programs ended in
 `OutOfMemoryError`, and none with a soft array of their own. The test still fails 12 of 12 times without the collection that it tests.

@@ -8,13 +8,16 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.application.Event;
+import dev.dockslip.verification.chaos.history.History.Acknowledgement;
 import dev.dockslip.verification.chaos.history.History.Source;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
 import dev.dockslip.verification.chaos.history.RunClock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +40,9 @@ public final class LoadGenerator {
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
   private final LongSupplier maxPendingCount;
+
+  /** Only a committed registration binds the watermark, and a durable outcome proves one. */
+  private final Set<Integer> registeredPartitions = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong pendingCount = new AtomicLong();
   private final AtomicLong delayCount = new AtomicLong();
@@ -162,6 +168,8 @@ public final class LoadGenerator {
   }
 
   private void submitEvent(Event event, int sequence) {
+    int partition = client.getPlacement().findPartition(Integer.toString(event.key())).id();
+    boolean isRegistered = registeredPartitions.contains(partition);
     CompletableFuture<Outcome> outcome;
     try {
       outcome =
@@ -178,11 +186,14 @@ public final class LoadGenerator {
       source = new Source(load.name(), source.instance() + 1);
       return;
     }
-    long bufferedUs = RunClock.getTimeUs();
+    long bufferedUs = isRegistered ? RunClock.getTimeUs() : Acknowledgement.NOT_BUFFERED;
     pendingCount.incrementAndGet();
     var _ =
         outcome.thenAccept(
             result -> {
+              if (!isRegistered && result.isDurable()) {
+                registeredPartitions.add(partition);
+              }
               recorder.recordOutcome(event, result, bufferedUs);
               pendingCount.decrementAndGet();
             });
