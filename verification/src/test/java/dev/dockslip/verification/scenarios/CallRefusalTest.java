@@ -10,6 +10,8 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +119,54 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {308, 404, 409})
+  void repeatedAnswerAfterALostResponseIsUnknownWithoutProcessingTime(int status) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ZERO);
+    services.responder = attempt -> attempt.index() == 0 ? null : createResponse(status, "refused");
+    startCluster();
+
+    processEvent("key", "charge");
+
+    assertEmits("key", "unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, 503", "409, 503", "302, 503", "302, 429"})
+  void answersAroundAnOutageAreNoRepetition(int status, int outageStatus) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt -> createResponse(attempt.index() == 0 ? status : outageStatus, "refused");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    runFor(Duration.ofSeconds(70));
+
+    services.responder = _ -> createResponse(status, "refused");
+    runFor(Duration.ofSeconds(20));
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmits("key", "charged");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "dead letters after the redrive")
+  void redriveSendsACallThatAMissingRouteHasRefused() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
+    services.responder = _ -> createResponse(404, "no route");
+    startCluster();
+    processEvent("key", "charge");
+    long invocationId = awaitResult(client.getAdmin().listDeadLetters(1)).getFirst().invocationId();
+    services.responder = _ -> createResponse(200, "charged");
+
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(1)))
+        .as("dead letters after the redrive")
+        .isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {303, 404, 409})
   void temporaryAnswerIsRetried(int status) {
     services.responder = _ -> createResponse(status, "refused");
@@ -199,6 +249,53 @@ class CallRefusalTest extends SimulatedScenario {
 
     assertThat(services.getAttempts()).hasSizeGreaterThan(keys.size());
     assertThat(keys).flatMap(consumer::getEmits).doesNotContain("refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, refused", "503, unknown"})
+  void shutdownOfAllNodesKeepsTheOutcomesOfAttempts(int status, String expected) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(status, "");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+
+    shutDownAllNodes();
+    services.responder = _ -> REFUSAL;
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertEmits("key", expected);
+  }
+
+  @Test
+  void shutdownOfAllNodesSaysNothingAboutLaterAttempts() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(429, "");
+    startCluster();
+    var _ = submitEvent("key", "charge");
+    waitUntil("the call is sent", () -> !services.getAttempts().isEmpty());
+    shutDownAllNodes();
+    int attemptCount = services.getAttempts().size();
+    services.responder = _ -> null;
+    cluster.getNodes().forEach(SimulatedNode::start);
+    waitUntil("the call is sent again", () -> services.getAttempts().size() > attemptCount);
+
+    services.responder = _ -> REFUSAL;
+    restartAllNodes(Duration.ofSeconds(1));
+
+    assertEmits("key", "unknown");
+  }
+
+  private void shutDownAllNodes() {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::startHandover);
+    runFor(Duration.ofMillis(100));
+    pollUntil(
+        "all nodes have exited",
+        () -> {
+          nodes.stream().filter(SimulatedNode::isShutdownComplete).forEach(SimulatedNode::kill);
+          return nodes.stream().noneMatch(SimulatedNode::isRunning);
+        });
   }
 
   private List<String> handOverWaitingCalls() {
