@@ -141,6 +141,8 @@ class KafkaSourceTest {
 
     new RunningSource()
         .expectFailure(name + "-0@2", "key is null", "source.test.dead-letter-topic");
+    // The source waits only until the event is accepted, not until it is processed.
+    waitUntil(() -> fixture.readEventCount(name) >= 1);
     assertThat(fixture.readEventCount(name)).isEqualTo(1);
 
     settings =
