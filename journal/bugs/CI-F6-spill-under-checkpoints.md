@@ -1,4 +1,4 @@
-# CI-F6: overload that checkpoints cause lowers the throughput further (open)
+# CI-F6: overload that checkpoints cause lowers the throughput further
 
 **Found by** the developers, while tracing [CI-F5](CI-F5-move-backlog.md). With other work on the machine, 6 of the 16 short scenarios did not
 finish their load within 90 s. With two scenarios per two cores, `3f50a6f` passed 4 of 4 at about 600 events/s, and this version failed 4 of 4, one of them at about 150 events/s.
@@ -17,7 +17,9 @@ looks slow too. Each input is then written, read and deleted again, and the chec
 **Wrong turn.** We then halved the number of scenarios that `ScenarioTest` runs at a time, since it must assert no speed. An independent check disagreed: the previous
 release passes that schedule, so the change hid a regression. The schedule is restored.
 
-**Test.** `StateStoreStallTest.inputThatWaitsForCheckpointsIsNotSpilled` is the expected failure.
+**Fix.** The spill is deleted, and [credit](../credit.md) keeps the backlog in the producer. The two paragraphs below predate that, and were not measured again.
+
+**Test.** `StateStoreStallTest.inputThatWaitsForCheckpointsDoesNotPassThroughInboxes`.
 
 **On 32 cores.** One of two full runs of the final code failed: `hot-key` ran at about 500 of its 1,000 events/s from the start, without an unplanned election, and its `fill` load
 timed out. `ScenarioTest` took 261 s instead of 148 s. The inboxes were not involved, and the limit was not traced further. `.ci/run` ran the benchmarks' clusters at the same time, on the cores that `ScenarioTest`

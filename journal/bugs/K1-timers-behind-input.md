@@ -62,3 +62,5 @@ cancel timers, and does nothing about a first burst.
 
 **Cost.** Under overload, input waits for late timers, and a spilled input is written twice. While a timer waits for a queued
 input of its key, `dockslip_timer_lag_seconds` omits it.
+
+**Superseded.** The spill caused a [collapse](../credit.md), and is deleted. Credit keeps the queue short instead, and a timer behind an earlier input of its own key waits for it.

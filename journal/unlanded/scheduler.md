@@ -1,6 +1,6 @@
 # The scheduler
 
-The code that this entry describes is not on main.
+The code that this entry describes is not on main. [Credit](../credit.md) has since solved the fairness among producers, and taken the rule that an event owes two runs.
 
 ## Problem
 
