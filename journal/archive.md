@@ -100,6 +100,10 @@ a gap ends every journal that crosses it. Replicas keep the log instead, and sto
 entry, because small entries would fill the heap with the log's index first. A gap is reported where it still
 arises: when a replica that was filled from a snapshot leads during an outage.
 
+We took a successful write for proof that the archive had the entry. A test with real nodes unmounted a directory archive for 4 s. The leaders wrote on
+into the empty mount point, and the real archive got a hole that only `restore` noticed. A segment now counts only if its predecessor is there before and
+after the write, which costs two ranged reads. Each replica also stores the location at which uploads were confirmed, so an empty store there is an outage.
+
 ## Cost
 
 The first version, at 150,000 events/s, in CPU µs per event:
@@ -114,6 +118,11 @@ again, and double the stored bytes, at 254 per record each. So a key type now ha
 now follows a log of four times its size, instead of two.
 
 The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.
+
+This version, paired on `fleet` ([figures](../docs/backup.md#cost)): the median CPU per event was 49.6 µs with the archive and 49.7 without. The p99 is
+open again. The cluster was at 92% of its cores, and the two bad runs with the archive delivered more than the offered rate, so they were draining a
+backlog from before the measurement. Suspects, none of them checked: the checkpoints that follow the preload (2.3 of the archive's 7.9 GiB), and
+the archive's fsyncs on the log's disk. Start with a rate that leaves slack, and the archive on another disk.
 
 ## Not built again
 

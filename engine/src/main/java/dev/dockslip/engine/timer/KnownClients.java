@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The clients that may hold input for the partition, and up to which time their input has been
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * the handlers.
  */
 public final class KnownClients {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KnownClients.class);
+
   /** Bounds the time that a round spends on the clients. */
   private static final int MAX_CLIENT_COUNT = 4096;
 
@@ -62,8 +66,8 @@ public final class KnownClients {
     @Nullable Query query;
     long queryNanos;
 
-    /** When the last answered query was sent, which excludes the leader's own outages. */
-    long answeredNanos;
+    /** Since when an answer is awaited, without this node's pauses. Null between two queries. */
+    @Nullable Long awaitedNanos;
 
     /** The inputs that its advancing producers submitted earlier have been accepted. */
     long acceptedTime;
@@ -77,7 +81,7 @@ public final class KnownClients {
     Client(long id, long acceptedTime, long nowNanos) {
       this.id = id;
       this.acceptedTime = acceptedTime;
-      answeredNanos = nowNanos;
+      awaitedNanos = nowNanos;
     }
   }
 
@@ -89,6 +93,8 @@ public final class KnownClients {
   private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
   private long handledTime;
   private long releaseTime;
+  private long requestedTime;
+  private boolean isAnyClientLagging;
 
   /** The watermark until {@link PartitionHeader#watermarkHoldEndTime}. */
   private long heldWatermark;
@@ -127,6 +133,15 @@ public final class KnownClients {
     return header.inputWatermark;
   }
 
+  /**
+   * Has the clients that are behind {@code time} asked again, and returns whether waiting for them
+   * is over or useless.
+   */
+  public boolean pollReleaseTime(long time) {
+    requestedTime = Math.max(requestedTime, time);
+    return releaseTime >= time || isAnyClientLagging;
+  }
+
   public void registerClient(Caller caller, Request.RegisterClient request) {
     if (request.isRegistered()) {
       Client client = attachClient(request.clientId(), caller.session());
@@ -147,7 +162,7 @@ public final class KnownClients {
     }
     ClientClock clientClock = caller.session().getClientClock();
     client.query = null;
-    client.answeredNanos = Math.max(client.answeredNanos, query.sendNanos());
+    client.awaitedNanos = null;
     client.acceptedTime = convertTime(clientClock, report.bufferedNanos(), query);
     client.isLagging = query.time() - client.acceptedTime >= MIN_LAG_MILLIS;
     client.delayedTime =
@@ -167,7 +182,9 @@ public final class KnownClients {
   public void recordPause(long pauseNanos) {
     long nowNanos = clock.getNanoTime();
     for (Client client : clientsById.values()) {
-      client.answeredNanos = Math.min(client.answeredNanos + pauseNanos, nowNanos);
+      if (client.awaitedNanos != null) {
+        client.awaitedNanos = Math.min(client.awaitedNanos + pauseNanos, nowNanos);
+      }
     }
     holdWatermark(TimeUnit.NANOSECONDS.toMillis(pauseNanos));
   }
@@ -179,20 +196,31 @@ public final class KnownClients {
   public void update(long handledNanos, long newHandledTime, long queuedTime) {
     handledTime = newHandledTime;
     releaseTime = handledTime;
+    isAnyClientLagging = false;
     long watermark = Math.min(Math.min(handledTime, queuedTime), getHeldWatermark());
     for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
       Client client = clients.next();
       long silentMillis =
-          TimeUnit.NANOSECONDS.toMillis(handledNanos - client.answeredNanos - HEARTBEAT_NANOS);
+          client.awaitedNanos == null
+              ? -1
+              : TimeUnit.NANOSECONDS.toMillis(handledNanos - client.awaitedNanos);
       boolean isExpired = silentMillis - graceMillis >= EXPIRY_MILLIS;
-      if (isExpired || client.isSilent != (silentMillis >= graceMillis)) {
-        client.isSilent = silentMillis >= graceMillis;
+      if (isExpired || client.isSilent != (silentMillis > graceMillis)) {
+        client.isSilent = silentMillis > graceMillis;
+        LOGGER.info(
+            "Partition {}: client {} {}",
+            context.partition(),
+            client.id,
+            isExpired
+                ? "is forgotten"
+                : client.isSilent ? "is silent, so timers no longer wait for it" : "answers again");
         version++;
       }
       if (isExpired) {
         clients.remove();
         context.journal().delete(createRowKey(client.id));
       }
+      isAnyClientLagging |= client.isLagging && !client.isSilent;
       releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
       watermark = Math.min(watermark, Math.min(client.acceptedTime, client.delayedTime));
     }
@@ -210,7 +238,8 @@ public final class KnownClients {
             openLookups.stream()
                 .filter(lookup -> getCoveredTime(client, lookup) < lookup.time)
                 .toList();
-        if (!lookups.isEmpty() || idleNanos >= HEARTBEAT_NANOS) {
+        boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
+        if (!lookups.isEmpty() || isBehind || idleNanos >= HEARTBEAT_NANOS) {
           sendQuery(client, session, client.isLagging ? lookups : List.of());
         }
       }
@@ -249,6 +278,9 @@ public final class KnownClients {
     List<Long> keyHashes = new ArrayList<>();
     lookups.forEach(lookup -> keyHashes.addAll(lookup.getKeyHashes()));
     client.queryNanos = clock.getNanoTime();
+    if (client.awaitedNanos == null) {
+      client.awaitedNanos = client.queryNanos;
+    }
     client.query = new Query(client.queryNanos, handledTime, lookups);
     context
         .host()
@@ -297,10 +329,11 @@ public final class KnownClients {
     return client;
   }
 
-  /** Returns a lower bound on a time of a client, so that no watermark is too high. */
   private long convertTime(ClientClock clientClock, long clientNanos, Query query) {
-    long ageNanos = Math.max(0, query.sendNanos() - clientClock.getEarliestNanos(clientNanos));
-    return Math.max(0, query.time() - Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1)));
+    long nanos = clientClock.getEarliestNanos(clientNanos, query.sendNanos());
+    return nanos == query.sendNanos()
+        ? query.time()
+        : Math.min(query.time(), clock.getTimeAt(nanos));
   }
 
   private static long getCoveredTime(Client client, KeyLookup lookup) {
