@@ -79,3 +79,35 @@ delay, in up to 16 batches: 343 against 301, and over 95%.
 
 **A wrong guess.** Seed 88 of the simulator had a timer 8 s late. We blamed lookups of one key per round trip, and a larger lookup made the seed
 pass, by changing its history. Seed 1002 then showed the cause: the timer waited for a buffered input of its key, as it must, and `TimersTimely` did not allow for that.
+
+## On real processes
+
+[Performance](../docs/performance.md#overload) has the matrix, at `a7012148`. The headline case ran alternately with the release, for 60 s of overload each:
+Java clients, trivial handlers, 12 partitions. Each list is in the order of the runs.
+
+| | `57d229ee` | `a7012148` | required |
+| --- | --- | --- | --- |
+| Seconds that the virtual CPUs waited for the host | 669, 174, 23 | 295, 11, 0 | |
+| Capacity, thousands of events/s | 946, 931, 1,047 | 1,081, 1,280, 1,391 | |
+| Goodput, % | 36, 56, 56 | **78, 89**, 108 | 90 |
+| Failed pings | 192, 150, 206, of about 1,230 | 0, 0, 0, of about 650 | 0 |
+| Latest idle timer, s | 2.3, 1.2, 2.7 | 1.1, 1.0, 1.4 | 2 |
+| Longest wait of a call, s | 0.4, 0.4, 0.4 | 0.5, 0.5, 0.4 | 1 |
+| Drain, % | 17, 29, 24 | **71, 84**, 102 | 90 |
+| Capacity afterwards, % | 8, 10, 8 | 93, 95, 115 | |
+| Largest backlog in the partitions | 424 to 895 MiB | 26 to 34 KiB | |
+
+The release already begins to collapse while its capacity is measured, so the capacities are not comparable.
+
+**Mistakes in the benchmark.** Its first capacity had 0.1 or 0.4 s of work pending, by the latest rate. With 240 partitions that shrank to 62,000 events/s, and the goodput was
+250%. A heap of 2 to 5 GiB stopped the generator for seconds, so its clients were silent and up to half of the pings failed.
+
+**Still missed.**
+
+- **Goodput and drain with trivial handlers on Java clients** miss in two of three runs. The first 5 to 10 s, in which the buffers fill, were the slowest of the second and third run. We did not
+  profile whether the clients' garbage collection or the lookups of due keys cost more.
+- **240 partitions.** In one run, 28% of the batches took over 1 s from arrival to commit, with fsyncs of 1 ms on average. We suspect the partitions' wait for a thread, which credit cannot shorten.
+  The shorter time slices of the [scheduler](unlanded/scheduler.md) are meant for that.
+- **A light client waited 18.5 s** with handlers of 1 ms on 240 partitions, and a call 6.2 s. We did not trace that run. In the simulator, a change of leader beside 30 backlogged
+  producers delayed a light one by 2.8 s. That change raises a small window to 64 inputs, but keeping the smaller window gave 3.8 s, so we undid it.
+  The next suspect is a new leader's share, which starts at 1.
