@@ -59,6 +59,17 @@ it waits. `TimerBurstTest` has that case, with 20 lagging clients.
 - **Receipts show all of a key's inputs.** A dead letter leaves none, but a timer can wait for it or be fired by it. The checker now allows for that, and
   for a timer that waited for a buffered input until another sender fired it.
 
+## Full scenarios
+
+Single runs on 16 shared cores, at a load average of 130 to 330 on 32. The other scenarios were not run in full.
+
+| scenario | seed | events/s | result |
+| --- | --- | --- | --- |
+| `kill` | 43002 | 50,000 | passed, before the limit on the window |
+| `operator` | 43104 | 50,000 | 4 of `TIMER_ORDER` and 35 of `TIMER_DEADLINE`, before the checker allowed for dead letters, which is a likely but unproven cause. The load did not catch up |
+| `operator` | 43104 | 25,000 | passed |
+| `interfaces` | 43103 | 25,000 | **6 of `TIMER_DEADLINE`**, none of `TIMER_ORDER`. The three printed timers were 5.6 to 6.1 s late, while the producer was 20 s behind after a restart of all nodes. Not traced. The checker sees neither a key's wait for a call, nor the buffer of the Kafka source |
+
 ## What cannot be fixed
 
 A client that the partition does not know, or input that has not reached a client, looks like silence, and a silent key's timer must fire. A crashed
