@@ -93,8 +93,7 @@ public final class Producer implements AutoCloseable {
    * letter to {@code listener}, with its position, in no order and on the event loop. An earlier
    * instance may have ended before it could report them. After a recovery, this includes the later
    * positions that an intact partition had settled, whose resubmission is only {@code ACCEPTED}.
-   * This reads all of the cluster's dead letters, and finds none while a node runs a release
-   * without cluster format 3.
+   * This reads all of the cluster's dead letters.
    */
   public CompletableFuture<Void> readEarlierFailures(
       long firstPosition, ObjLongConsumer<Outcome> listener) {

@@ -43,7 +43,7 @@ record ProducerIdentity(
   }
 
   Request.OpenProducer createOpenRequest(int partition) {
-    return new Request.OpenProducer(partition, name, epoch, instanceId, anonymous);
+    return new Request.OpenProducer(partition, name, epoch, instanceId);
   }
 
   /** Returns the highest position that any partition knows of. */

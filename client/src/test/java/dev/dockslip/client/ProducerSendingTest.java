@@ -204,7 +204,7 @@ class ProducerSendingTest extends ProducerFixture {
       var outcome = submitInput(producer, 0);
       assertThat(takeBatches()).isEmpty();
       var open = cluster.takeRequest(Request.OpenProducer.class);
-      assertThat(open.request().ephemeral()).isTrue();
+
       open.respond(new Response.ProducerOpened(open.request().epoch(), 0, 0));
       var batch = takeBatch(position);
       assertThat(batch.request().previousPosition())

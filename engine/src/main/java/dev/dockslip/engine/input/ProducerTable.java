@@ -108,21 +108,17 @@ public final class ProducerTable implements InputOutcomes {
 
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
     checkName(request.producer());
-    if (!request.ephemeral() && journal.getHeader().requiresCheckedResume) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "partition %d was restored or recovered, and the client of producer '%s' would skip the inputs that it lost; upgrade the client to the node's release"
-              .formatted(context.partition(), request.producer()));
-    }
+
     ProducerRow producer = getProducer(ProducerRow.createId(request.producer(), session));
-    startEpoch(producer, request);
+    startEpoch(producer, request.epoch(), request.instanceId(), /* isEphemeral= */ true);
     return new Response.ProducerOpened(
         producer.epoch, producer.lastPosition, producer.settledPosition);
   }
 
-  private void startEpoch(ProducerRow producer, Request.OpenProducer request) {
-    long epoch = request.epoch();
-    boolean isSameInstance = producer.epoch != 0 && producer.instanceId == request.instanceId();
+  private void startEpoch(
+      ProducerRow producer, long requestedEpoch, long instanceId, boolean isEphemeral) {
+    long epoch = requestedEpoch;
+    boolean isSameInstance = producer.epoch != 0 && producer.instanceId == instanceId;
     if (epoch == 0) {
       epoch =
           isSameInstance
@@ -131,9 +127,9 @@ public final class ProducerTable implements InputOutcomes {
     } else if (epoch < producer.epoch) {
       throw createFencedException(producer, epoch);
     }
-    producer.isEphemeral = request.ephemeral() && (producer.epoch == 0 || producer.isEphemeral);
+    producer.isEphemeral = isEphemeral && (producer.epoch == 0 || producer.isEphemeral);
     producer.epoch = epoch;
-    producer.instanceId = request.instanceId();
+    producer.instanceId = instanceId;
     producer.recoveryId = journal.getHeader().recoveryId;
     markChanged(producer);
   }
@@ -147,14 +143,7 @@ public final class ProducerTable implements InputOutcomes {
             || request.instanceId() == producer.instanceId;
     if (isOpen) {
       boolean isFirstSinceRecovery = predatesRecovery(producer);
-      startEpoch(
-          producer,
-          new Request.OpenProducer(
-              request.partition(),
-              request.producer(),
-              request.epoch(),
-              request.instanceId(),
-              /* ephemeral= */ false));
+      startEpoch(producer, request.epoch(), request.instanceId(), /* isEphemeral= */ false);
       producer.setRetainsReplies(request.retainsReplies());
       producer.comparesJson = request.comparesJson();
       if (isFirstSinceRecovery) {

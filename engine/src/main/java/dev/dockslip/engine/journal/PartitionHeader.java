@@ -74,11 +74,8 @@ public final class PartitionHeader {
   /** Whether calls wait for an operator, after a forced recovery or a restore. */
   public boolean areCallsSuspended;
 
-  /**
-   * Whether a release with cluster format 3 applied that recovery. Producers may have resumed long
-   * ago after an earlier release's.
-   */
-  public boolean requiresCheckedResume;
+  /** Whether messages wait with the calls, as they do after any recovery since format 3. */
+  private boolean suspendsMessages;
 
   /** Whether {@link Table#BLOCKED_TIMER} is known to be complete. Format 1 had no such table. */
   public boolean hasBlockedTimerIndex = true;
@@ -97,7 +94,7 @@ public final class PartitionHeader {
       recoveryId = id;
       restore = Restore.NONE;
       areCallsSuspended = true;
-      requiresCheckedResume = true;
+      suspendsMessages = true;
       long distance = getIdRangeStart() - lastInvocationId;
       long skippedCount = distance > 0 ? distance : MAX_LOST_INVOCATION_COUNT;
       lastInvocationId += skippedCount;
@@ -105,9 +102,8 @@ public final class PartitionHeader {
     }
   }
 
-  /** After an earlier release's recovery, messages have been flowing without enabled calls. */
   public boolean areMessagesSuspended() {
-    return areCallsSuspended && requiresCheckedResume && restore == Restore.NONE;
+    return areCallsSuspended && suspendsMessages && restore == Restore.NONE;
   }
 
   /** Returns whether the calls of services with archived intents wait for an operator too. */
@@ -174,7 +170,7 @@ public final class PartitionHeader {
       header.areCallsSuspended = reader.readBoolean();
       header.skippedInvocationIdCount = reader.hasRemaining() ? reader.readVarint() : 0;
       header.backlogParts.readFrom(reader);
-      header.requiresCheckedResume = reader.hasRemaining() && reader.readBoolean();
+      header.suspendsMessages = reader.hasRemaining() && reader.readBoolean();
       header.hasBlockedTimerIndex = reader.hasRemaining() && reader.readBoolean();
       header.restore = reader.hasRemaining() ? reader.readEnum(Restore.values()) : Restore.NONE;
     }
@@ -202,7 +198,7 @@ public final class PartitionHeader {
             .writeBoolean(areCallsSuspended)
             .writeVarint(skippedInvocationIdCount)
             .writeRaw(backlogParts.encode())
-            .writeBoolean(requiresCheckedResume)
+            .writeBoolean(suspendsMessages)
             .writeBoolean(hasBlockedTimerIndex)
             .writeEnum(restore)
             .toByteArray());

@@ -141,7 +141,7 @@ class Format1PayloadTest {
             PositionToken.NONE,
             /* lastLegacyPosition= */ 1);
 
-    fixture.handleRequest(leader, new Request.OpenProducer(0, "outbox", 1, 1, false));
+    fixture.handleRequest(leader, new Request.OpenProducer(0, "outbox", 1, 1));
     fixture.handleRequest(
         leader,
         (Request.Produce) FrameCodec.decode(FrameCodec.encode(new Frame(1, batch))).message());

@@ -67,7 +67,7 @@ class EntrySizeTest {
   void repliesThatSettleTogetherAreDeletedInPages(boolean changesLeader) {
     int inputCount = 60_000;
     PartitionProcessor leader = fixture.createLeader(REPLYING_HANDLER);
-    fixture.handleRequest(leader, new Request.OpenProducer(0, PRODUCER_NAME, 1, 1, false));
+    fixture.handleRequest(leader, new Request.OpenProducer(0, PRODUCER_NAME, 1, 1));
     List<Input> inputs =
         LongStream.rangeClosed(1, inputCount)
             .mapToObj(position -> new Input(position, "item", "key", new byte[1], null))
@@ -93,7 +93,7 @@ class EntrySizeTest {
   void producersThatExpireTogetherAreAllDeletedInPages() {
     PartitionProcessor leader = fixture.createLeader(REPLYING_HANDLER);
     for (int index = 0; index < 5_000; index++) {
-      fixture.handleRequest(leader, new Request.OpenProducer(0, PRODUCER_NAME + index, 1, 1, true));
+      fixture.handleRequest(leader, new Request.OpenProducer(0, PRODUCER_NAME + index, 1, 1));
     }
     fixture.runUntilIdle(leader);
     assertThat(countRows(Table.PRODUCER)).isEqualTo(5_000);

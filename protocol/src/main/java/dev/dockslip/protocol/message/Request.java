@@ -70,22 +70,19 @@ public sealed interface Request extends Message {
   }
 
   /**
-   * Opens a producer on a partition, and fences its earlier epochs there. A producer first opens on
-   * the partition of its name with epoch 0, which allocates an epoch, and then on the others with
-   * that epoch. Answered by {@link Response.ProducerOpened}. A recovered partition refuses a named
-   * producer with {@code CONFLICT}, and then decodes {@link OpenNamedProducer} at any cluster
-   * format.
+   * Opens an anonymous producer on a partition, which forgets it after a day without a request.
+   * Opening again counts as a request. Answered by {@link Response.ProducerOpened}.
    *
+   * @param epoch 0 allocates one
    * @param instanceId random; a retry with the same value allocates no second epoch
-   * @param ephemeral whether the partition forgets the producer after a day without a request.
-   *     Opening again with the same epoch counts as a request. Other producers are never forgotten
    */
-  record OpenProducer(
-      int partition, String producer, long epoch, long instanceId, boolean ephemeral)
+  record OpenProducer(int partition, String producer, long epoch, long instanceId)
       implements ToPartition {}
 
   /**
-   * Replaces {@link OpenProducer} for a named producer. Answered by {@link Response.ProducerState}.
+   * Opens a named producer on a partition, and fences its earlier epochs there. It first opens on
+   * the partition of its name with epoch 0, which allocates an epoch, and then on the others with
+   * that epoch. Answered by {@link Response.ProducerState}.
    *
    * @param previousEpoch with {@code epoch} 0, an epoch is allocated only if this is the current
    *     one, so that a delayed request cannot fence a later instance
@@ -147,8 +144,8 @@ public sealed interface Request extends Message {
    *     up to here
    * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
    *     one, instead of the whole batch
-   * @param instanceId that of the opening, or 0 for no check. Any other value needs format 3. A
-   *     cluster that was founded again repeats epochs, but not this id
+   * @param instanceId that of the opening, or 0 for no check. A cluster that was founded again
+   *     repeats epochs, but not this id
    * @param token replaces the producer's stored token, if its version is higher
    * @param lastLegacyPosition the inputs up to here are messages from before data format 4
    */
@@ -489,8 +486,8 @@ public sealed interface Request extends Message {
   record Claim(int partition, String output, String subscription) implements ToSubscription {}
 
   /**
-   * Replaces {@link Claim} from cluster format 3 on, so that a delayed attempt cannot fence a later
-   * one. Answered by {@link Response.ClaimResult}.
+   * Like {@link Claim}, but a delayed attempt cannot fence a later one. Answered by {@link
+   * Response.ClaimResult}.
    *
    * @param expectedEpoch the epoch that the last refusal has reported, or {@link #UNKNOWN_VERSION}
    */

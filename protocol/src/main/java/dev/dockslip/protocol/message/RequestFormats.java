@@ -38,15 +38,13 @@ final class RequestFormats {
                       .writeVarint(request.partition())
                       .writeString(request.producer())
                       .writeVarint(request.epoch())
-                      .writeLong(request.instanceId())
-                      .writeBoolean(request.ephemeral()),
+                      .writeLong(request.instanceId()),
               reader ->
                   new Request.OpenProducer(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readVarint(),
-                      reader.readLong(),
-                      reader.readBoolean())),
+                      reader.readLong())),
           new MessageFormat<>(
               60,
               Request.OpenNamedProducer.class,

@@ -46,13 +46,14 @@ class DeduplicationTest extends SimulatedScenario {
   @Test
   void newEpochLearnsTheCommittedPositionAndFencesTheOldOne() {
     startCluster();
-    openRawProducer("source", 1, false);
+    openNamedProducer("source", 1);
     connectToLeader().exchangeRequest(createBatch("source", 1, 0, 7), Response.Produced.class);
     failOver();
 
-    Response.ProducerOpened opened = openRawProducer("source", 2, false);
+    Response.ProducerState opened = openNamedProducer("source", 2);
 
-    assertThat(opened).isEqualTo(new Response.ProducerOpened(2, 7, 0));
+    assertThat(List.of(opened.epoch(), opened.lastPosition(), opened.settledPosition()))
+        .containsExactly(2L, 7L, 0L);
     connectToLeader()
         .assertRefused(createBatch("source", 1, 7, 8), ErrorCode.FENCED, "superseded by epoch 2");
     connectToLeader()
@@ -64,7 +65,7 @@ class DeduplicationTest extends SimulatedScenario {
   void duplicateOfAnInputInTheInboxIsAcceptedNotProcessed() {
     startCluster();
     awaitResult(client.getAdmin().pauseKey("item", "key"));
-    openRawProducer("source", 1, false);
+    openNamedProducer("source", 1);
     Request batch = createBatch("source", 1, 0, 1);
     connectToLeader().exchangeRequest(batch, Response.Produced.class);
     failOver();
@@ -88,7 +89,7 @@ class DeduplicationTest extends SimulatedScenario {
           context.deleteKey();
         };
     startCluster();
-    openRawProducer("source", 1, false);
+    openNamedProducer("source", 1);
 
     for (int count = 0; count < 2; count++) {
       connectToLeader().exchangeRequest(createBatch("source", 1, 0, 1), Response.Produced.class);
@@ -103,8 +104,8 @@ class DeduplicationTest extends SimulatedScenario {
   @Test
   void idleEphemeralProducerExpiresAfterADayAndNamedOneNever() {
     startCluster();
-    openRawProducer("ephemeral", 1, true);
-    openRawProducer("named", 1, false);
+    openAnonymousProducer("ephemeral");
+    openNamedProducer("named", 1);
     for (String name : List.of("ephemeral", "named")) {
       connectToLeader().exchangeRequest(createBatch(name, 1, 0, 1), Response.Produced.class);
     }
@@ -126,7 +127,7 @@ class DeduplicationTest extends SimulatedScenario {
   void inputOfAnExpiredProducerStillRunsFromTheInbox() {
     startCluster();
     awaitResult(client.getAdmin().pauseKey("item", "key"));
-    openRawProducer("ephemeral", 1, true);
+    openAnonymousProducer("ephemeral");
     connectToLeader().exchangeRequest(createBatch("ephemeral", 1, 0, 1), Response.Produced.class);
     setClockOffsets(Duration.ofHours(25));
     runFor(Duration.ofSeconds(65));
@@ -237,11 +238,17 @@ class DeduplicationTest extends SimulatedScenario {
     assertThat(readCount("key")).isEqualTo(1);
   }
 
-  private Response.ProducerOpened openRawProducer(String name, long instanceId, boolean ephemeral) {
+  private void openAnonymousProducer(String name) {
+    connectToLeader()
+        .exchangeRequest(new Request.OpenProducer(0, name, 0, 1), Response.ProducerOpened.class);
+  }
+
+  /** Opens the instance with {@code epoch}, which follows the previous one. */
+  private Response.ProducerState openNamedProducer(String name, long epoch) {
     return connectToLeader()
         .exchangeRequest(
-            new Request.OpenProducer(0, name, 0, instanceId, ephemeral),
-            Response.ProducerOpened.class);
+            new Request.OpenNamedProducer(0, name, 0, epoch - 1, epoch, false, false),
+            Response.ProducerState.class);
   }
 
   private Response.Submitted submitOnce(String idempotencyKey, String event) {

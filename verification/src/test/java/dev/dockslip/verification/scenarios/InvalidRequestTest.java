@@ -69,7 +69,7 @@ class InvalidRequestTest extends SimulatedScenario {
     startCluster();
     RawConnection connection = connectToLeader();
     connection.exchangeRequest(
-        new Request.OpenProducer(0, "raw", 0, 1, false), Response.ProducerOpened.class);
+        new Request.OpenProducer(0, "raw", 0, 1), Response.ProducerOpened.class);
 
     connection.assertRefused(
         createBatch(createInput(1, "key")), INVALID_REQUEST, "position 1 must be greater than 1");
@@ -103,8 +103,8 @@ class InvalidRequestTest extends SimulatedScenario {
     connection.assertRefused(
         new Request.ReadKey(0, "truck", key, ""), INVALID_REQUEST, "no key type 'truck'");
     connection.assertRefused(
-        new Request.OpenProducer(0, "", 0, 1, false), INVALID_REQUEST, "producer name is empty");
-    connection.assertRefused(new Request.OpenProducer(0, "raw", -1, 1, false), FENCED, "epoch -1");
+        new Request.OpenProducer(0, "", 0, 1), INVALID_REQUEST, "producer name is empty");
+    connection.assertRefused(new Request.OpenProducer(0, "raw", -1, 1), FENCED, "epoch -1");
     connection.assertRefused(
         new Request.Produce(0, "raw", 1, 0, 0, List.of()), UNKNOWN_PRODUCER, "'raw' is not open");
     connection.assertRefused(
@@ -201,7 +201,7 @@ class InvalidRequestTest extends SimulatedScenario {
   private List<Request> drawRequests() {
     byte[] bytes = simulator.drawElement(List.of(new byte[0], new byte[] {0}, new byte[] {-1, -1}));
     return List.of(
-        new Request.OpenProducer(0, drawText(), drawLong(), drawLong(), simulator.drawChance(0.5)),
+        new Request.OpenProducer(0, drawText(), drawLong(), drawLong()),
         new Request.Produce(
             0,
             drawText(),

@@ -22,8 +22,7 @@ class LateOutcomeTest extends SimulatedScenario {
     List<String> names = createNames("anonymous-", 500);
     for (String name : names) {
       connection.exchangeRequest(
-          new Request.OpenProducer(0, name, 1, 1, /* ephemeral= */ true),
-          Response.ProducerOpened.class);
+          new Request.OpenProducer(0, name, 1, 1), Response.ProducerOpened.class);
       connection.exchangeRequest(createBatch(name, 0), Response.Produced.class);
     }
 

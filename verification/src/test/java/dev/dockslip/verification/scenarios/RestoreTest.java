@@ -233,7 +233,7 @@ class RestoreTest extends RecoveryScenario {
 
   private long allocateProducerEpoch() {
     RawConnection connection = connectToLeader();
-    connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1, /* ephemeral= */ true));
+    connection.sendRequest(new Request.OpenProducer(0, "source", 0, 1));
     runFor(Duration.ofSeconds(1));
     return ((Response.ProducerOpened) connection.getUnreadResponses().iterator().next()).epoch();
   }

@@ -8,10 +8,6 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.protocol.message.ErrorCode;
-import dev.dockslip.protocol.message.Input;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -213,27 +209,6 @@ class ResumePositionTest extends SimulatedScenario {
 
     assertThat(outcome.isDurable()).as("isDurable").isFalse();
     assertThat(readCount("key-1")).isZero();
-  }
-
-  @Test
-  void clientOfFormat2CannotResumeAfterARestore() {
-    startCluster();
-    var open = new Request.OpenProducer(0, "old", 0, 1, /* ephemeral= */ false);
-    connectToLeader().exchangeRequest(open, Response.ProducerOpened.class);
-    restoreNodes(copyStorages());
-    failOver();
-
-    RawConnection connection = connectToLeader();
-    connection.assertRefused(open, ErrorCode.CONFLICT, "upgrade the client");
-
-    connection.exchangeRequest(
-        new Request.OpenProducer(0, "anonymous", 1, 2, /* ephemeral= */ true),
-        Response.ProducerOpened.class);
-    connection.exchangeRequest(
-        new Request.Produce(
-            0, "anonymous", 1, 0, 0, List.of(new Input(1, ITEMS.name(), "key", new byte[0]))),
-        Response.Produced.class);
-    assertThat(readCount("key")).isEqualTo(1);
   }
 
   @Test

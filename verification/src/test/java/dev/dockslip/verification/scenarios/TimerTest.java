@@ -169,7 +169,7 @@ class TimerTest extends SimulatedScenario {
     startCluster();
     processEvent("driver", "ping");
     RawConnection connection = connectToLeader();
-    connection.exchangeRequest(new Request.OpenProducer(0, "bulk", 0, 1, /* ephemeral= */ false));
+    connection.exchangeRequest(new Request.OpenProducer(0, "bulk", 0, 1));
     runUntilDueTime("driver", Duration.ofMillis(-100));
 
     long lastBatchId = 0;
