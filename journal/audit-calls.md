@@ -52,8 +52,8 @@ The console's rates, disagreeing clocks and changes of the application's version
 
 ## Cases that were left open
 
-- **CORE-F3.** The remaining case is real: `AsyncCallIdTest.idThatOnlyALostRedriveHasJournaledIsNotReused` is an expected failure. The restored
-  copy equals one whose letter was never redriven, so only pausing every redrive with an asynchronous call would cover it.
+- **CORE-F3.** The remaining case was real: `AsyncCallIdTest.idThatOnlyALostRedriveHasJournaledIsNotReused`. The restored
+  copy equals one whose letter was never redriven, so only pausing every redrive with an asynchronous call covers it. That is now the rule for letters from before a recovery, since an operator starts a redrive anyway.
 - **A wait that timed out before the upgrade.** The call's row equals that of `callAsync`. A handler without `onCallResult` lost the
   response on real nodes, as it does at 57d229ee. The upgrade step that requires that method covers it, although `isLate` is false.
 - **Underscores in `init`.** The JDK's `HostnameChecker` rejects such a name for any certificate, so no client could connect. The error now says so.

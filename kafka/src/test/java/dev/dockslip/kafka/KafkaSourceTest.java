@@ -141,6 +141,8 @@ class KafkaSourceTest {
 
     new RunningSource()
         .expectFailure(name + "-0@2", "key is null", "source.test.dead-letter-topic");
+    // The source waits only until an event is durable, which can precede its run.
+    waitUntil(() -> fixture.readEventCount(name) > 0);
     assertThat(fixture.readEventCount(name)).isEqualTo(1);
 
     settings =

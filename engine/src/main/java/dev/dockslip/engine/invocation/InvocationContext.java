@@ -135,10 +135,13 @@ public final class InvocationContext implements Context {
     return finalRun.calls.findUnabandonedCall();
   }
 
-  /** Returns whether another run could give a different asynchronous request the same id. */
+  /**
+   * Returns whether another run could give a different asynchronous request the same id. Earlier
+   * redrives can have journaled such ids, although a restored dead letter shows none.
+   */
   boolean hasRequestIndependentCallIds() {
     return !finalRun.effects.asyncCalls.isEmpty()
-        && (usesFormat2CallIds || !invocation.asyncCallIds().isEmpty());
+        && (usesFormat2CallIds || invocation.redriven() || !invocation.asyncCallIds().isEmpty());
   }
 
   /** Returns whether that run has made every journaled call. */

@@ -6,7 +6,6 @@ import dev.dockslip.api.TerminalException;
 import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.engine.replay.ReplayResult;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.util.List;
@@ -140,7 +139,6 @@ class AsyncCallIdTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CORE-F3", message = "distinct call ids")
   void idThatOnlyALostRedriveHasJournaledIsNotReused() {
     AtomicInteger phase = new AtomicInteger();
     eventHandler =
@@ -165,6 +163,7 @@ class AsyncCallIdTest extends RecoveryScenario {
 
     redriveDeadLetter();
 
+    assertThat(readKey("key").error()).contains("key retry --force");
     assertThat(services.getCallIds()).as("distinct call ids").hasSameSizeAs(services.getAttempts());
   }
 
