@@ -260,6 +260,7 @@ public sealed interface Response extends Message {
    * @param enabled false if the leader has no archive, and the partition therefore no backup
    * @param lagMillis the archive has everything that was committed longer ago than this
    * @param backlogBytes the committed log that the archive lacks
+   * @param maxBacklogBytes at this backlog, input is refused; 0 if a later timeline has started
    * @param problem why uploads fail, or empty
    */
   record ArchiveStatus(
@@ -386,7 +387,7 @@ public sealed interface Response extends Message {
   /**
    * What a recovery does.
    *
-   * @param id changes with the timeline, and with each source and its last change
+   * @param id changes with the timeline, and with the copies from which the sources are chosen
    * @param partitions those that cannot elect a leader, or that continue from a diverged copy
    * @param refoundsControlGroup false if there is nothing to recover
    * @param clockErrors the nodes whose clocks disagree with the operator's
