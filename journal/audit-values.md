@@ -48,6 +48,6 @@ The check calls the getter instead. That initializes a Kotlin `lazy` property, s
 
 - SPELLING-F1: Jackson reads primitive arrays and `OptionalInt` without the element's deserializer, so `1.0` is refused there.
 - SPELLING-F2: `insured` is taken for the absent boolean `isInsured` whatever it holds. Skipping it would turn a misspelled boolean into false.
-  The comparison also ignores word boundaries, so `issued` fills an absent `sued`.
+  The comparison also ignored word boundaries, so `issued` filled an absent `sued`. The prefix now needs a capital or a separator after it.
 - A class whose constructor converts or reorders its arguments, and which also has an initializer, cannot omit that property.
 - Not tried: stored dead letters and emits across the upgrade, and data of formats 1 and 2.

@@ -154,6 +154,11 @@ public final class NameSpellings extends ValueDeserializerModifier {
         : deserializer;
   }
 
+  /** Returns whether {@code name} only seems to prefix {@code property}, as issued does sued. */
+  private static boolean isAnotherWord(String name, String property) {
+    return name.equalsIgnoreCase("is" + property) && !name.matches("[iI]s\\p{Lu}.*");
+  }
+
   static @Nullable BeanDeserializerBase findBean(ValueDeserializer<?> deserializer) {
     if (deserializer instanceof DelegatingDeserializer) {
       return findBean(deserializer.getDelegatee());
@@ -219,7 +224,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
       Map<String, String> namesByTarget = new HashMap<>();
       for (String name : unknownNames) {
         for (String target : propertiesBySpelling.getOrDefault(normalizeName(name), Set.of())) {
-          if (!absentNames.contains(target)) {
+          if (!absentNames.contains(target) || isAnotherWord(name, target)) {
             continue;
           }
           String earlierName = namesByTarget.putIfAbsent(target, name);

@@ -222,6 +222,15 @@ class HandwrittenClassTest {
     assertThat(decodeJson(Reading.class, "{'insured':{'by':'x'}}").isInsured()).isNull();
   }
 
+  record Claim(Boolean sued) {}
+
+  @Test
+  void prefixOfABooleanNeedsAWordBoundary() {
+    assertThat(decodeJson(Claim.class, "{'issued':true}").sued()).isNull();
+    assertThat(decodeJson(Claim.class, "{'isSued':true}").sued()).isTrue();
+    assertThat(decodeJson(Claim.class, "{'is_sued':true}").sued()).isTrue();
+  }
+
   private static <T> T decodeJson(Class<T> type, String json) {
     return Codec.json(type).decode(json.replace('\'', '"').getBytes(UTF_8));
   }
