@@ -89,7 +89,7 @@ enum Mutation {
       "CallsWithinIdempotencyWindow"),
   TIMER_FIRED_ON_ONE_CLOCK(
       new Rewrite(
-          "engine.replication.ClockEstimator.estimateBounds",
+          "engine.replication.ClockEstimator.estimateFromReplicas",
           "IDIV",
           (code, _) -> code.pop2().iconst_0()),
       "TimersNeverEarly"),
