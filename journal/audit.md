@@ -40,8 +40,11 @@ Not covered: Kafka, S3, TLS, wrong clocks, rolled-back disks, upgrades, and a re
 | before the merge of credit | 2 | `recover` with empty nodes, a kill of all nodes, `recover` on a sole survivor, a restore | 50,111 events, 3,038 holds | passed |
 | the same | 104 | 13, with an archive and 7 snapshots | 221,266 invocations | passed |
 | `c9b452f5` | 105 | 15, with an archive, an emptied disk and 13 snapshots | 144,188 invocations | passed |
+| `c9b452f5` | 106 | none | 3,712 firings | passed, but 303 of the hot key's 315 firings were incomplete. On this machine, clients were probably over 0.1 s behind, so the fix is confirmed in the simulator only |
+| `3a42384e` | 107 | 12, with an archive and an emptied disk | 107,282 invocations | **2 timers were 5.6 and 7.1 s late**, of 8,138 outside faults; no other violation. The cause was not traced. WATERMARK-F1 fits, and so do the handovers that followed the last restart |
+| `3a42384e` | 3 | `recover`, and a restore just after a failover | 18,221 events, 1,106 holds | passed |
 
-In the runs with seeds from 101 on, no input overtook a timer by more than 2 ms, and none ran behind a watermark.
+In the runs with seeds from 101 on, no input overtook a timer by more than 3 ms, and none ran over 1 ms behind a watermark.
 
 ### Finds
 
@@ -50,6 +53,7 @@ In the runs with seeds from 101 on, no input overtook a timer by more than 2 ms,
 | A key with 100 events/s or more never got a firing with complete inputs, on an idle cluster. A handler that sets an incomplete timer again would never act | other | fixed: the key waits for the clients' answers |
 | A handler that allocates without bound was not quarantined for 2.5 minutes. Its violations were counted per term, and its collections ended each term | availability | fixed: `QuarantineTest.inconclusiveViolationsCountAcrossLeaders` |
 | A `Date` without an offset was read as UTC; snake case under `@JsonUnwrapped`, `late` for a record's `isLate`, and a `@JsonRootName` gave 0 or false; the map keys `"1"` and `"01"` were merged | wrong answer | fixed, and the spellings were run again |
+| A client that answers every 2.8 s makes all timers up to 5.6 s late | timer deadline | open: [WATERMARK-F1](bugs/WATERMARK-F1-slow-client.md) |
 | After a restore, an open named producer fails with `POSITION_GAP`, where the manual says that it is fenced | documentation | the manual names both |
 
 A wrong guess: that credit would let messages fall behind without bound, since an outbox is one sender among many. In the
