@@ -1,5 +1,7 @@
 package dev.dockslip.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.server.config.ConfigurationException;
 import java.util.HashMap;
 import java.util.Map;
@@ -79,11 +81,18 @@ public class KafkaClients {
 
   /** Returns a consumer of committed records, which belongs to no group and never resets. */
   public KafkaConsumer<byte[], byte[]> createConsumer() {
-    return new KafkaConsumer<>(createConsumerProperties());
+    return createConsumer(requireNonNull(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)));
   }
 
-  TopicIdReader createTopicIdReader() {
-    return new TopicIdReader(new ConsumerConfig(createConsumerProperties()));
+  /** Returns such a consumer, which reads its first metadata from {@code bootstrapServers}. */
+  KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
+    Map<String, Object> merged = createConsumerProperties();
+    merged.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    return new KafkaConsumer<>(merged);
+  }
+
+  MetadataReader createMetadataReader() {
+    return new MetadataReader(new ConsumerConfig(createConsumerProperties()));
   }
 
   /** Returns an idempotent producer, which is transactional if it has a {@code transactionalId}. */

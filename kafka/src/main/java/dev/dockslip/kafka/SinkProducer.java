@@ -6,11 +6,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NetworkException;
 
 /**
@@ -81,7 +85,29 @@ final class SinkProducer implements AutoCloseable {
       firstOffsets.putIfAbsent(
           new TopicPartition(metadata.topic(), metadata.partition()), metadata.offset());
     }
-    markers.awaitTransactionEnd(firstOffsets);
+    markers.awaitTransactionEnd(firstOffsets, readLeaderIds(firstOffsets.keySet()));
+  }
+
+  /** Returns the leader that has acknowledged this producer's last record, or a later one. */
+  Node readLeader(TopicPartition partition) {
+    return producer.partitionsFor(partition.topic()).stream()
+        .filter(info -> info.partition() == partition.partition() && info.leader() != null)
+        .map(PartitionInfo::leader)
+        .findFirst()
+        .orElseThrow(() -> new LeaderNotAvailableException(partition + " has no known leader"));
+  }
+
+  /** Returns the ids of such leaders, for all partitions of the topics of {@code partitions}. */
+  private Map<TopicPartition, Integer> readLeaderIds(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+    for (String topic : partitions.stream().map(TopicPartition::topic).distinct().toList()) {
+      for (PartitionInfo partition : producer.partitionsFor(topic)) {
+        if (partition.leader() != null) {
+          leaderIds.put(new TopicPartition(topic, partition.partition()), partition.leader().id());
+        }
+      }
+    }
+    return leaderIds;
   }
 
   @Override
