@@ -1,0 +1,45 @@
+# Review of the changed tests
+
+A model that wrote none of the changes reviewed them at `b2177988`, and the later changes of `TimerCheckers` and `LoadGenerator`.
+It changed no checker.
+
+## Planted faults
+
+The question was whether the [short scenarios](ci-verdicts.md) still report faults of the product. Each row is a run of
+`bin/chaos kill --short` with seed 1, in a scratch copy. Up to two runs shared four cores, at a load average near 200.
+
+| fault | result |
+| --- | --- |
+| none | passed |
+| Responses to input are sent before the commit | `PROGRESS`, after a `POSITION_GAP`; 20 of `DURABLE_ACKNOWLEDGEMENT` in `partial-check.txt` |
+| The call id that is sent depends on the node's process | 1 of `STABLE_CALL_ID`, 1 of `JOURNALED_CALL_RESULT` |
+| Timers are due 300 ms early | 1,471 of `TIMER_NEVER_EARLY` |
+| Each process repeats one emit | 2 of `EMIT_EXACTLY_ONCE`, and 4 other violations |
+| Every 100th timer is removed without its handler | `PROGRESS`; 37 of `TIMER_EXACTLY_ONCE` in `partial-check.txt` |
+| One partition runs nothing after all nodes were killed | `PROGRESS`, which names the partition |
+
+Three more runs passed, each with one lost timer per process. Two lost the 100th firing, which belongs to the node's `WarmUp`, as a
+log of the second showed. The third ignored the 50th `set`, which `WarmUp` probably made too. A planted fault must skip that phase.
+
+A real loss can be reported as `PROGRESS` alone, so read `partial-check.txt` before blaming the machine. A short run still counts
+as one long fault, so `TIMER_DEADLINE` and `TIMER_ORDER`'s rules for a healthy cluster cannot fail in it.
+
+## Checkers
+
+The verdicts come from reading, except where a run is named. Three stricter variants ran together on seeds 1 to 120.
+
+| change | verdict |
+| --- | --- |
+| `TimersTimely` exempts a timer with an earlier event of its key | Needed, but **too loose**: an event that runs after the timer excuses any lateness, so the grace period for a stalled producer is not checked. Excusing only events that ran before the timer fails seed 88, where the product is right: the producer advanced for 3.9 s after the due time, and the timer fired 1.1 s after its first refusal, at a grace period of 1 s. A repair needs the refusals in the history. `BufferedInputTest.stalledProducerLetsItsTimerFireWithIncompleteInputs` covers one case |
+| `CallResultsStable` accepts "unknown" for a call that the service refuses | **Too loose**: it requires no earlier attempt with an unknown outcome and no change of leader, so a product that reports every refusal as unknown passes. `CallRefusalTest` covers definite refusals |
+| `FailuresHaveCause` accepts a version divergence after a refused call | **Slightly loose**: any earlier `RETRY` of the key counts. Requiring the same invocation passed the 120 seeds, but would be wrong for a delayed `RETRY` that meets the next pause |
+| `FailuresHaveCause` counts a call's window from the invocation's time | As the contract allows: a call may expire early by the clocks' error |
+| `RefusedInputsNotApplied` excuses an equal command of another instance | As strict as possible: the two cannot be told apart, and half of the resent commands still differ |
+| `RestoreApplication` sets absolute due times | Hides no defect. The guarantees say that timers stay late if they are set while two clocks disagree. With delays again and without `CLOCK_JUMP`, the 24 restore simulations of those seeds passed |
+| `TIMER_DEADLINE` counts from the key's last earlier input | Right, except that "earlier" uses the load's scheduled time. An input that a blocked `submit` buffered after the due time also moves the deadline |
+| `TIMER_DEADLINE` exempts a timer whose earlier input ran after it | **Too loose**, like `TimersTimely`: the lateness has no bound. Without another sender, `TIMER_ORDER` reports that input on a healthy cluster |
+| The timer checkers allow for dead letters | Needed, but **slightly loose**: a dead letter without a recorded outcome excuses all later timers of its key, and `mayHaveFired` does not require that it was submitted after the due time |
+| `TIMER_ORDER` allows the injected clock offset, 50 ms for a watermark, and uncommitted registrations | As the documented limits allow |
+| The short `poison` run accepts "3 leaders were lost" for the unbounded allocation | **Too loose**: one input then costs three elections, which delays other keys, and the run cannot tell this from a heap guard that reacts too late. The fallback is documented, and full runs still require the error |
+
+The other replaced tests were not reviewed, nor was any scenario but `kill` run.
