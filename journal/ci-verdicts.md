@@ -35,10 +35,10 @@ The machine has 32 cores, and eight other developers built and tested on it. No 
 | `be1f0638` | 16 | 127 to 196 | 277 s, 438 s | passed |
 | `be1f0638` | 16 | 180 | 499 s | **`operator` failed**, with 11 inputs behind a watermark. By their keys and times, they are the pinned client's. It started 0.3 s before the cut, at a latency of 3 s, so its registration cannot be assumed to have committed. An input now counts as buffered only after its partition has acknowledged an earlier one |
 | `be1f0638` | 16 | 211 | 537 s | passed |
-| `76003345` | 16 | 200 | | passed |
-| `be1f0638` | 2, at a raised priority | 200 | | unfinished after 28 minutes |
+| `76003345` | 16 | 204 | 774 s | passed |
+| `be1f0638` | 2, at a raised priority | 136 to 240 | 1,778 s | **`operator` failed**: no `skip` succeeded within the 90 s that the run waits for one. No promise was violated, and the other 16 tests passed. Not fixed |
 
-Five passes in a row have not been shown.
+Neither five passes in a row nor a pass on two cores has been shown.
 
 `SuspectRunTest` slept 500 ms for the guard's thread to allocate its reserve. Without a reserve, 2 of 6 such programs ended in
 `OutOfMemoryError`, and none with a soft array of their own. The test still fails 12 of 12 times without the collection that it tests.
