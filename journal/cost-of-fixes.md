@@ -36,7 +36,7 @@ The median rate is 22% lower. The manifest mirror's thread takes 0.1 µs per eve
 
 ## With all fixes, on 4 million keys
 
-[Performance](../docs/performance.md#this-version) has the runs of `e8d22d81`. An earlier set with the same command, whose vCPUs waited under 10 s
+[Performance](../docs/performance.md#format-3) has the runs of `e8d22d81`. An earlier set with the same command, whose vCPUs waited under 10 s
 per run, gave the same ratio of 75%:
 
 | at saturation | `3f50a6f` | `4dea6414` |
