@@ -36,3 +36,25 @@ that read the replica count from partition 0. All else already used maps. The si
 the ids 40000, 7, 65534, 0 and 301, and `PartitionIdTest` covers moves. Ids stay below 65,535, the control
 group's, because a message batch's request id holds its source in 16 bits. No setting creates sparse ids
 yet, so the HTTP API, console and Kafka connectors have not run with them.
+
+## Format 4 does not roll
+
+Format 3 rolled from format 2, and paid for it with a gate at each new message, a client that polled the nodes for their
+formats, two forms of requests and call ids, and three bugs that existed only in mixed clusters (ELECT-F4, DELTA-F4 and one
+trigger of MIRROR-F2). Format 4 changes the meaning of time in every input, and the client protocol with it.
+
+| option | verdict |
+| --- | --- |
+| Roll from format 3, behind gates | Every feature of this format would need its old behavior beside the new one, including the grace periods that it deletes |
+| Delete the cluster's format version too | Saves little, and the next upgrade could not roll |
+| **Restart all nodes together; read any earlier placement as version 4** | Chosen. No gate is left, and the version's negotiation stays, with its test |
+
+The lock against earlier releases is the log manifest's version, which is now written at each opening. It used to be raised
+once the placement allowed that. A node that is started alone with the new release therefore cannot go back.
+
+Nothing writes call ids of format 2 any more, so the tests that made them on a simulated cluster became
+`Format2InvocationTest`, which builds the stored invocation. `format-3.zip` was written before format 3 had its last rows, so
+`57d229ee` wrote a second archive.
+
+Moving a method broke a mutant silently: `TIMER_FIRED_ON_ONE_CLOCK` still found a division to rewrite in `estimateBounds`, but
+no longer the majority's. `MutationTest` then searched its 3,000 seeds, which looked like a slow machine.
