@@ -188,6 +188,8 @@ class StaleCopyTest extends RecoveryScenario {
       restoreNodes(copies, 1, 2, 3);
       enableCalls();
       awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+      assertThat(waitUntilPaused("key").toString()).contains("key retry --force");
+      awaitResult(client.getAdmin().forceRetryKey(ITEMS.name(), "key"));
       waitUntil("the call is made", () -> services.getRequests().contains(request));
     }
 
