@@ -87,7 +87,12 @@ class HttpApiTest {
         "Idempotency-Key: 2\r\nPrevious-Idempotency-Key: Montréal-1"
       })
   void idempotencyKeyOutsideAsciiIsRefused(String headers) throws IOException {
-    String response = sendRawRequests(formatEvent("non-ascii", headers));
+    String request = formatEvent("non-ascii", headers);
+    String response = sendRawRequests(request);
+    // A refusal is unknown if a handover has left an earlier attempt unanswered.
+    if (response.startsWith("HTTP/1.1 504")) {
+      response = sendRawRequests(request);
+    }
 
     assertThat(response).startsWith("HTTP/1.1 400").contains("ASCII", "not_applied");
   }
