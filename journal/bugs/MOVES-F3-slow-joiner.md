@@ -1,7 +1,10 @@
-# MOVES-F3: a slow new node blocks rebuilds (open)
+# MOVES-F3: a slow new node blocked rebuilds
 
 **Found by** the independent tester of moves. With fsyncs of 700 ms on a new node, none of 12 rebuilds started in 2 minutes.
 
-**Cause.** Two balancing moves hold its receiver slots in `MoveScheduler`, and `SlowReceivers` times only running repairs.
+**Cause.** Two balancing moves held its receiver slots in `MoveScheduler`, and `SlowReceivers` times only running repairs.
 
-**No fix was tried.** `ControllerTest.slowNewNodeDoesNotBlockARebuild` is the expected failure.
+**Fix.** Repairs count only other repairs toward the limit. A node can therefore receive four copies at once.
+Cancelling the balancing moves instead would have discarded their copies.
+
+**Test.** `ControllerTest.slowNewNodeDoesNotBlockARebuild`.

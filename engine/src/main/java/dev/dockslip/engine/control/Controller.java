@@ -52,7 +52,7 @@ final class Controller {
   private final long initialVersion;
   private Placement lastPlacement;
   private Set<Integer> lowDiskIds = Set.of();
-  private Set<Integer> plannedLowDiskIds = Set.of();
+  private AvoidedNodes plannedAvoidedNodes = AvoidedNodes.NONE;
   private long nowNanos;
   private long lastLatencySampleNanos;
   private long lastLeaderBalanceNanos;
@@ -169,10 +169,11 @@ final class Controller {
       recordRecoveries(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
-      Set<Integer> excludedIds = new TreeSet<>(lowDiskIds);
-      excludedIds.addAll(slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos));
-      updatePlan(placement, excludedIds);
-      moves.scheduleMoves(placement, excludedIds, draft, nowNanos, minTimeNanos);
+      var avoidedNodes =
+          new AvoidedNodes(
+              lowDiskIds, slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos));
+      updatePlan(placement, avoidedNodes);
+      moves.scheduleMoves(placement, avoidedNodes, draft, nowNanos, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       keepHotPartitionLeaders(placement, draft, minTimeNanos);
@@ -248,8 +249,7 @@ final class Controller {
     }
   }
 
-  /** Plans as if all nodes of {@code excludedIds} were low on disk space. */
-  private void updatePlan(Placement placement, Set<Integer> excludedIds) {
+  private void updatePlan(Placement placement, AvoidedNodes avoidedNodes) {
     boolean hasMembershipChanged = !placement.members().equals(plannedMembers);
     if (hasMembershipChanged) {
       plannedMembers = placement.members();
@@ -259,13 +259,13 @@ final class Controller {
     if (hasMembershipChanged
         || isBalanceDue != isBalancePlanned
         || nowNanos >= planExpiryNanos
-        || !excludedIds.equals(plannedLowDiskIds)) {
-      plannedLowDiskIds = excludedIds;
+        || !avoidedNodes.equals(plannedAvoidedNodes)) {
+      plannedAvoidedNodes = avoidedNodes;
       isBalancePlanned = isBalanceDue;
       ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(
-              placement, excludedIds, capacity, listHotPartitions(placement), isBalanceDue));
+              placement, avoidedNodes, capacity, listHotPartitions(placement), isBalanceDue));
       planExpiryNanos =
           capacity.hasFoundShortage()
               ? nowNanos + getReportIntervalNanos(placement)

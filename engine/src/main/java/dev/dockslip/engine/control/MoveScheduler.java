@@ -32,6 +32,23 @@ final class MoveScheduler {
 
   private record Ramp(int moveCount, long lastStartNanos) {}
 
+  /** The senders and receivers of running moves, each once per move. */
+  private static final class Transfers {
+    private final List<Integer> senderIds = new ArrayList<>();
+    private final List<Integer> receiverIds = new ArrayList<>();
+
+    void addMove(int senderId, List<Integer> newIds) {
+      senderIds.add(senderId);
+      receiverIds.addAll(newIds);
+    }
+
+    boolean hasCapacity(int senderId, List<Integer> newIds) {
+      return Collections.frequency(senderIds, senderId) < MAX_MOVES_PER_NODE
+          && newIds.stream()
+              .allMatch(id -> Collections.frequency(receiverIds, id) < MAX_MOVES_PER_NODE);
+    }
+  }
+
   private final ReportTable reports;
   private final long initialVersion;
   private final long rampIntervalNanos;
@@ -63,12 +80,13 @@ final class MoveScheduler {
    */
   void scheduleMoves(
       Placement placement,
-      Set<Integer> lowDiskIds,
+      AvoidedNodes avoidedNodes,
       PlacementDraft draft,
       long nowNanos,
       long minTimeNanos) {
-    List<Integer> senderIds = new ArrayList<>();
-    List<Integer> receiverIds = new ArrayList<>();
+    // Repairs have their own limits, because a move that only balances can wait indefinitely.
+    Transfers repairs = new Transfers();
+    Transfers all = new Transfers();
     for (Placement.Partition group : placement.listGroups()) {
       ReportTable.GroupReport report =
           group.isMoving() ? reports.findGroupReport(group.id(), minTimeNanos) : null;
@@ -84,10 +102,12 @@ final class MoveScheduler {
               .allMatch(
                   nodeId ->
                       (reports.findNodeReport(nodeId, minTimeNanos) != null
-                              && !lowDiskIds.contains(nodeId))
+                              && !avoidedNodes.contains(nodeId))
                           || !group.joining().contains(nodeId))) {
-        senderIds.add(report.leaderId());
-        receiverIds.addAll(group.joining());
+        all.addMove(report.leaderId(), group.joining());
+        if (ReplicaPlanner.needsRepair(placement, group)) {
+          repairs.addMove(report.leaderId(), group.joining());
+        }
       }
     }
     for (var moves = plan.entrySet().iterator(); moves.hasNext(); ) {
@@ -101,27 +121,26 @@ final class MoveScheduler {
           || !newIds.stream().allMatch(nodeId -> canReceive(nodeId, group.id(), minTimeNanos))) {
         continue;
       }
+      boolean isRepair = hasIneligibleTarget(placement, group);
       // A move whose target has died or lacks disk space already counts toward the limits, and is
       // redirected at once.
       boolean canStart =
           group.isMoving()
-              ? (hasIneligibleTarget(placement, group)
+              ? (isRepair
                       || group.getTarget().stream()
-                          .anyMatch(
-                              nodeId ->
-                                  ReplicaPlanner.blocksRepair(
-                                      placement, group, nodeId, lowDiskIds)))
+                          .anyMatch(nodeId -> avoidedNodes.blocksRepair(placement, group, nodeId)))
                   && !draft.hasChanged(group)
-              : hasCapacity(senderIds, report.leaderId())
-                  && newIds.stream().allMatch(nodeId -> hasCapacity(receiverIds, nodeId))
-                  && (hasIneligibleTarget(placement, group)
+              : (isRepair ? repairs : all).hasCapacity(report.leaderId(), newIds)
+                  && (isRepair
                       || newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos)));
       if (canStart) {
         LOGGER.info(
             "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);
         draft.putGroup(choosePreferredLeader(group.startMove(target), draft));
-        senderIds.add(report.leaderId());
-        receiverIds.addAll(newIds);
+        all.addMove(report.leaderId(), newIds);
+        if (isRepair) {
+          repairs.addMove(report.leaderId(), newIds);
+        }
         newIds.forEach(
             nodeId ->
                 ramps.merge(
@@ -193,10 +212,6 @@ final class MoveScheduler {
     return ramp != null
         && ramp.moveCount() < RAMP_MOVE_COUNT
         && nowNanos - ramp.lastStartNanos() < rampIntervalNanos;
-  }
-
-  private static boolean hasCapacity(List<Integer> busyIds, int nodeId) {
-    return Collections.frequency(busyIds, nodeId) < MAX_MOVES_PER_NODE;
   }
 
   private static boolean hasIneligibleTarget(Placement placement, Placement.Partition group) {

@@ -42,7 +42,7 @@ final class ReplicaPlanner {
 
   private final Placement placement;
   private final List<Placement.Partition> hotPartitions;
-  private final Set<Integer> lowDiskIds;
+  private final AvoidedNodes avoidedNodes;
   private final ReceiverCapacity capacity;
   private final ReplicaLayout layout;
 
@@ -58,11 +58,11 @@ final class ReplicaPlanner {
 
   private ReplicaPlanner(
       Placement placement,
-      Set<Integer> lowDiskIds,
+      AvoidedNodes avoidedNodes,
       ReceiverCapacity capacity,
       List<Placement.Partition> hotPartitions) {
     this.capacity = capacity;
-    this.lowDiskIds = lowDiskIds;
+    this.avoidedNodes = avoidedNodes;
     this.hotPartitions = hotPartitions;
     this.placement = placement;
     layout = new ReplicaLayout(placement);
@@ -80,16 +80,16 @@ final class ReplicaPlanner {
   }
 
   /**
-   * Returns the new target of each group that should move, the most urgent first. The nodes of
-   * {@code lowDiskIds} receive no replica, and all moves stay within {@code capacity}.
+   * Returns the new target of each group that should move, the most urgent first. All moves stay
+   * within {@code capacity}.
    */
   static Map<Integer, List<Integer>> planMoves(
       Placement placement,
-      Set<Integer> lowDiskIds,
+      AvoidedNodes avoidedNodes,
       ReceiverCapacity capacity,
       List<Placement.Partition> hotPartitions,
       boolean isBalancing) {
-    ReplicaPlanner planner = new ReplicaPlanner(placement, lowDiskIds, capacity, hotPartitions);
+    ReplicaPlanner planner = new ReplicaPlanner(placement, avoidedNodes, capacity, hotPartitions);
     planner.repairGroup(Placement.CONTROL_GROUP_ID, isBalancing);
     placement.partitions().forEach(partition -> planner.repairGroup(partition.id(), isBalancing));
     if (isBalancing) {
@@ -114,8 +114,13 @@ final class ReplicaPlanner {
       Placement placement, Placement.Partition group, int nodeId, Set<Integer> lowDiskIds) {
     return lowDiskIds.contains(nodeId)
         && group.joining().contains(nodeId)
-        && group.replicas().stream()
-            .anyMatch(id -> !requireNonNull(placement.findMember(id)).isEligible());
+        && needsRepair(placement, group);
+  }
+
+  /** Returns whether a replica of {@code group} is on a node that is dead or draining. */
+  static boolean needsRepair(Placement placement, Placement.Partition group) {
+    return group.replicas().stream()
+        .anyMatch(id -> !requireNonNull(placement.findMember(id)).isEligible());
   }
 
   private void repairGroup(int group, boolean isSpreading) {
@@ -126,15 +131,20 @@ final class ReplicaPlanner {
     for (int sourceId : sourceIds) {
       boolean isEligible =
           zonesByNodeId.containsKey(sourceId)
-              && !blocksRepair(placement, placement.getGroup(group), sourceId, lowDiskIds);
+              && !avoidedNodes.blocksRepair(placement, placement.getGroup(group), sourceId);
       if (!isEligible || (isSpreading && !fitsZone(group, sourceId, sourceId))) {
         zonesByNodeId.keySet().stream()
             .filter(
-                nodeId -> !layout.getTarget(group).contains(nodeId) && !lowDiskIds.contains(nodeId))
+                nodeId ->
+                    !layout.getTarget(group).contains(nodeId)
+                        && !avoidedNodes.lowDiskIds().contains(nodeId))
+            .filter(
+                nodeId -> !avoidedNodes.contains(nodeId) || !zonesByNodeId.containsKey(sourceId))
             .filter(nodeId -> !isEligible || fitsZone(group, sourceId, nodeId))
             .filter(nodeId -> capacity.canReceive(placement.getGroup(group), nodeId))
             .min(
-                Comparator.<Integer, Boolean>comparing(nodeId -> !fitsZone(group, sourceId, nodeId))
+                Comparator.<Integer, Boolean>comparing(avoidedNodes::contains)
+                    .thenComparing(nodeId -> !fitsZone(group, sourceId, nodeId))
                     .thenComparingInt(
                         nodeId -> Math.max(layout.getReplicaCount(nodeId) + 1, maxReplicaCount))
                     .thenComparingInt(nodeId -> layout.countNewPeers(group, sourceId, nodeId))
@@ -219,7 +229,7 @@ final class ReplicaPlanner {
 
   private boolean canMove(int group, int sourceId, int receiverId) {
     return improvesBalance(sourceId, receiverId)
-        && !lowDiskIds.contains(receiverId)
+        && !avoidedNodes.contains(receiverId)
         && !layout.getTarget(group).contains(receiverId)
         && fitsZone(group, sourceId, receiverId)
         && capacity.canReceive(placement.getGroup(group), receiverId);

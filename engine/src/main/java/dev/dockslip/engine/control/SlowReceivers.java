@@ -33,8 +33,8 @@ final class SlowReceivers {
   }
 
   /**
-   * Returns the nodes that should receive no replica. Each call counts as {@link
-   * Controller#TICK_NANOS}, and ignores reports before {@code minTimeNanos}.
+   * Returns the nodes that should receive a replica only if no other can. Each call counts as
+   * {@link Controller#TICK_NANOS}, and ignores reports before {@code minTimeNanos}.
    */
   Set<Integer> updateSlowIds(Placement placement, long nowNanos, long minTimeNanos) {
     expiryNanosByNodeId.values().removeIf(expiryNanos -> nowNanos >= expiryNanos);
@@ -80,7 +80,12 @@ final class SlowReceivers {
     return !partition.leaving().contains(nodeId)
         && ReplicaPlanner.blocksRepair(placement, partition, nodeId, Set.of(nodeId))
         && Collections.disjoint(partition.joining(), inSyncIds)
-        && partition.joining().stream().filter(partition.leaving()::contains).count()
-            < MAX_ABANDONED_RECEIVER_COUNT;
+        && canAbandonReceiver(partition);
+  }
+
+  /** Returns whether the move of {@code partition} may be redirected from a slow receiver. */
+  static boolean canAbandonReceiver(Placement.Partition partition) {
+    return partition.joining().stream().filter(partition.leaving()::contains).count()
+        < MAX_ABANDONED_RECEIVER_COUNT;
   }
 }

@@ -21,6 +21,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the controller against modelled nodes, which finish each move by their next report unless a
@@ -165,8 +167,23 @@ final class ControllerTest {
     assertThat(placement.listGroups(9)).as("replicas of the dead node").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void formerlySlowReceiverGetsTheReplicasThatFitOnNoOtherNode(int slowNodeId) {
+    startCluster(5);
+    isSlowLearner = nodeId -> nodeId == slowNodeId;
+    placement = Controller.setMemberState(placement, 5, Placement.MemberState.DRAINING);
+    runFor(Duration.ofMinutes(1));
+
+    isSlowLearner = _ -> false;
+    runningIds.remove(4);
+    runFor(ClusterSettings.DEFAULT.deadNodeTimeout().plusSeconds(20));
+
+    assertThat(placement.listGroups(4)).as("replicas of the dead node").isEmpty();
+    assertThat(placement.listGroups(5)).as("replicas of the drained node").isEmpty();
+  }
+
   @Test
-  @ExpectedFailure(bugs = "MOVES-F3", message = "replicas of the dead node")
   void slowNewNodeDoesNotBlockARebuild() {
     startCluster(9);
     isSlowLearner = nodeId -> nodeId == 11;

@@ -120,7 +120,7 @@ final class ReplicaPlannerTest {
 
   private static Map<Integer, List<Integer>> planMoves(Placement placement) {
     ReceiverCapacity capacity = new ReceiverCapacity(placement, Set.of(), Map.of());
-    return ReplicaPlanner.planMoves(placement, Set.of(), capacity, List.of(), true);
+    return ReplicaPlanner.planMoves(placement, AvoidedNodes.NONE, capacity, List.of(), true);
   }
 
   private static Placement setState(

@@ -115,6 +115,23 @@ final class MembershipChanges {
           ClusterStatus status = admin.getStatus().join();
           return status.hasConverged() && condition.test(status);
         };
-    context.workload().awaitClusterState(description, isConverged);
+    try {
+      context.workload().awaitClusterState(description, isConverged);
+    } catch (IllegalStateException exception) {
+      throw new IllegalStateException(
+          exception.getMessage() + ", but " + describeMoves(), exception);
+    }
+  }
+
+  private String describeMoves() {
+    ClusterStatus status = admin.getStatus().join();
+    return "the groups are %s, and the nodes wait for %s"
+        .formatted(
+            status.groups().stream()
+                .map(group -> group.assignment() + " led by " + group.leaderId())
+                .toList(),
+            status.nodes().stream()
+                .map(node -> node.member().id() + ": " + node.waitReasons())
+                .toList());
   }
 }
