@@ -1,5 +1,6 @@
 package dev.dockslip.engine;
 
+import java.util.List;
 import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
@@ -39,13 +40,7 @@ record PeerMessages(
     } else if (frame.message() instanceof Response.HandoverPending) {
       shutdown.onReport(peerId);
     } else if (frame.message() instanceof Response.ArchiveQuery query) {
-      Response progress =
-          new Response.ArchiveProgress(
-              query.instanceId(),
-              query.round(),
-              replication.getPlacement().timelineId(),
-              replication.listArchivePositions());
-      replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
+      replication.queryArchivePositions(positions -> sendProgress(peerId, query, positions));
     } else if (frame.message() instanceof Response.ArchiveProgress progress) {
       archivedIntents.handleProgress(progress, partitions.getPlacement(), eventLoop.getNanoTime());
     } else if (frame.message() instanceof PermitMessage message) {
@@ -82,5 +77,13 @@ record PeerMessages(
     public boolean isPeer() {
       return true;
     }
+  }
+
+  private void sendProgress(
+      int peerId, Response.ArchiveQuery query, List<Response.ArchivePosition> positions) {
+    Response progress =
+        new Response.ArchiveProgress(
+            query.instanceId(), query.round(), replication.getPlacement().timelineId(), positions);
+    replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
   }
 }

@@ -21,12 +21,16 @@ final class Candidate implements Role {
    */
   private final @Nullable Candidate pendingElection;
 
+  /** The monotonic time at which every lease that depends on a granting voter has ended. */
+  private long leaseStart;
+
   /** Creates the successor of the context's current role. */
   Candidate(RaftContext context, VoteKind kind) {
     this.context = context;
     this.kind = kind;
     this.electionTerm = context.getTerm() + (kind == VoteKind.PRE_VOTE ? 1 : 0);
     this.startTime = context.timer.getRunningTime();
+    this.leaseStart = context.timer.getNow();
     this.pendingElection =
         kind == VoteKind.PRE_VOTE && context.getRole() instanceof Candidate previous
             ? (previous.isPreVote() ? previous.pendingElection : previous)
@@ -77,19 +81,21 @@ final class Candidate implements Role {
         context.transport.send(voterId, request);
       }
     }
-    countVote(context.nodeId);
+    boolean isSoleVoter = context.log.getMembership().voters().size() == 1;
+    countVote(context.nodeId, isSoleVoter ? 0 : context.getLeaseDelay(kind));
   }
 
   void handleVoteResponse(int senderId, VoteResponse response) {
     if (response.granted() && response.kind() == kind && response.term() == electionTerm) {
-      countVote(senderId);
+      countVote(senderId, response.leaseDelay());
     } else if (pendingElection != null) {
       pendingElection.handleVoteResponse(senderId, response);
     }
   }
 
-  private void countVote(int voterId) {
+  private void countVote(int voterId, long leaseDelay) {
     grantingIds.add(voterId);
+    leaseStart += Math.max(0, context.timer.getNow() + leaseDelay - leaseStart);
     Membership membership = context.log.getMembership();
     if (membership.voters().stream().filter(grantingIds::contains).count()
         < membership.getQuorumSize()) {
@@ -98,7 +104,7 @@ final class Candidate implements Role {
     if (isPreVote()) {
       context.becomeCandidate(VoteKind.ELECTION);
     } else {
-      context.becomeLeader();
+      context.becomeLeader(leaseStart);
     }
   }
 }

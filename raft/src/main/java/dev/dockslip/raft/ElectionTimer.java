@@ -63,7 +63,11 @@ final class ElectionTimer {
 
   /** Returns whether a leader may hold a lease that depends on this replica. */
   boolean isSticky() {
-    return now - stickinessEnd < 0;
+    return getRemainingStickiness() > 0;
+  }
+
+  long getRemainingStickiness() {
+    return Math.max(0, stickinessEnd - now);
   }
 
   boolean isExpired(Health health) {

@@ -17,6 +17,9 @@ final class Follower implements Role {
 
   private long acknowledgedIndex;
 
+  /** The running time at which this replica campaigns if its leader is still down. */
+  private long earlyElectionTime = Long.MAX_VALUE;
+
   Follower(RaftContext context) {
     this.context = context;
   }
@@ -30,6 +33,7 @@ final class Follower implements Role {
   public void tick() {
     boolean isSoleVoter = context.log.getMembership().voters().equals(List.of(context.nodeId));
     if (context.timer.isExpired(context.getHealth())
+        || (context.timer.getRunningTime() >= earlyElectionTime && context.permitsEarlyElection())
         || (isSoleVoter && leaderId == 0 && context.log.isMembershipCommitted())) {
       leaderId = 0;
       if (context.canCampaign() && context.isHardStateDurable()) {
@@ -45,8 +49,19 @@ final class Follower implements Role {
     }
   }
 
+  /** Campaigns after {@code turnCount} other followers have had their turn. */
+  void scheduleEarlyElection(int turnCount) {
+    earlyElectionTime =
+        Math.min(
+            earlyElectionTime,
+            context.timer.getRunningTime() + turnCount * Timeouts.EARLY_ELECTION_TURN);
+    tick();
+  }
+
   void handleAppend(int senderId, Append append) {
     leaderId = senderId;
+    context.lastLeaderId = senderId;
+    earlyElectionTime = Long.MAX_VALUE;
     long extension = context.getTimeoutExtension(senderId);
     // The leader counts its lease from the timestamp that it gets back.
     leaderTimestamp = append.timestamp() + extendLease(extension);

@@ -17,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class Leader implements Role {
   private final RaftContext context;
   private final long noOpIndex;
+
+  /** The monotonic time at which the leases of all earlier leaders have ended. */
+  private final long leaseStart;
+
   private final List<Replicator> replicators = new ArrayList<>();
   private int transferTargetId;
   private long transferDeadline;
   private long lastLeaseEnd;
   private int lateRenewalCount;
 
-  Leader(RaftContext context) {
+  Leader(RaftContext context, long leaseStart) {
     this.context = context;
+    this.leaseStart = leaseStart;
     this.noOpIndex = context.log.getLastIndex() + 1;
     updateReplicators();
   }
@@ -89,7 +94,10 @@ final class Leader implements Role {
               .formatted(membership.voters(), current.voters()));
     }
     // Until the no-op commits, an earlier leader's uncommitted change could still take effect.
-    if (context.log.getCommitIndex() < noOpIndex || !context.log.isMembershipCommitted()) {
+    // Until the lease starts, the next election must include a voter who knows the earlier leases.
+    if (context.log.getCommitIndex() < noOpIndex
+        || !context.log.isMembershipCommitted()
+        || !hasLeaseStarted()) {
       return false;
     }
     append(Entry.Type.MEMBERSHIP, membership.encode());
@@ -109,7 +117,9 @@ final class Leader implements Role {
   /** Returns the target of the transfer if it has been sent the whole log, and otherwise 0. */
   int findReadyTransferTarget() {
     Replicator target = findReplicator(transferTargetId);
-    return target != null && isVoter(target) && target.canTakeOver() ? transferTargetId : 0;
+    return target != null && isVoter(target) && target.canTakeOver() && hasLeaseStarted()
+        ? transferTargetId
+        : 0;
   }
 
   void completeTransfer() {
@@ -168,7 +178,12 @@ final class Leader implements Role {
   }
 
   boolean hasLease() {
-    return getRemainingLease() > 0;
+    return hasLeaseStarted() && getRemainingLease() > 0;
+  }
+
+  /** See {@link RaftNode#findConfirmationAge}. */
+  long getConfirmationAge() {
+    return Math.max(0, Timeouts.LEASE - getRemainingLease());
   }
 
   @Nullable Replicator findReplicator(int followerId) {
@@ -191,6 +206,10 @@ final class Leader implements Role {
     }
     lastLeaseEnd = leaseEnd;
     return lateRenewalCount;
+  }
+
+  private boolean hasLeaseStarted() {
+    return context.timer.getNow() - leaseStart >= 0;
   }
 
   private long getRemainingLease() {

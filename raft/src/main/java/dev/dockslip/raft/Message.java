@@ -54,8 +54,14 @@ public sealed interface Message {
   /** Asks for a vote for the sender, whose log ends with {@code last}. */
   record VoteRequest(long term, VoteKind kind, EntryId last) implements Message {}
 
-  /** Answers a {@link VoteRequest}. */
-  record VoteResponse(long term, VoteKind kind, boolean granted) implements Message {}
+  /**
+   * Answers a {@link VoteRequest}.
+   *
+   * @param leaseDelay for how many nanoseconds an earlier leader may still hold a lease that
+   *     depends on the voter
+   */
+  record VoteResponse(long term, VoteKind kind, boolean granted, long leaseDelay)
+      implements Message {}
 
   /** The leader has stepped down, and asks the receiver to campaign at once. */
   record TimeoutNow(long term) implements Message {}

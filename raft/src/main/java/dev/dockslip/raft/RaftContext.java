@@ -22,6 +22,9 @@ final class RaftContext {
   int preferredLeaderId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
 
+  /** The sender of the latest append, unless this replica has led since. */
+  int lastLeaderId;
+
   private HardState hardState;
   private long hardStatePosition;
   private long recoveryEndPosition;
@@ -158,6 +161,22 @@ final class RaftContext {
         && log.getId(log.getCommitIndex()).term() == getTerm();
   }
 
+  /**
+   * Returns whether this replica ignores its stickiness, because the leader is down. It still keeps
+   * the part that extends a lease, on which {@link Leader#getConfirmationAge} relies.
+   */
+  boolean permitsEarlyElection() {
+    return lastLeaderId != 0
+        && transport.isDown(lastLeaderId)
+        && timer.getRemainingStickiness() <= Timeouts.MAX_LEASE_DELAY;
+  }
+
+  /** Returns how long the winner of an election with this replica's vote must wait for a lease. */
+  long getLeaseDelay(VoteKind kind) {
+    // A leader transfers only after its own lease has started, and ends that lease first.
+    return kind == VoteKind.ELECTION ? timer.getRemainingStickiness() : 0;
+  }
+
   boolean canCampaign() {
     return getHealth().compareTo(Health.STALLED) < 0
         && (isBlockingElection || log.getMembership().isVoter(nodeId))
@@ -190,9 +209,10 @@ final class RaftContext {
     candidate.requestVotes();
   }
 
-  void becomeLeader() {
+  void becomeLeader(long leaseStart) {
     isBlockingElection = false;
-    Leader leader = new Leader(this);
+    lastLeaderId = 0;
+    Leader leader = new Leader(this, leaseStart);
     role = leader;
     leader.append(Entry.Type.NO_OP, new byte[0]);
   }

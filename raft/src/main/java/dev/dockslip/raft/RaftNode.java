@@ -31,11 +31,16 @@ public final class RaftNode {
    */
   public record Options(int nodeId, int preferredLeaderId, RandomGenerator random) {}
 
+  private record IgnoredRequest(int senderId, VoteRequest request) {}
+
   private final RaftContext context;
   private final RandomGenerator random;
 
   /** Present from the start of a recovery until its end is durable. */
   private @Nullable Recovery recovery;
+
+  /** The latest pre-vote request that stickiness has made this replica ignore. */
+  private @Nullable IgnoredRequest ignoredPreVote;
 
   /**
    * Starts as a follower. What {@code storage} holds must be durable.
@@ -76,6 +81,9 @@ public final class RaftNode {
   public void handleMessage(long now, int senderId, Message message) {
     context.timer.advanceTo(now);
     if (message instanceof VoteRequest request && !isOpenTo(request)) {
+      if (request.kind() == VoteKind.PRE_VOTE) {
+        ignoredPreVote = new IgnoredRequest(senderId, request);
+      }
       return;
     }
     if (message.term() > getTerm() && !isTermHypothetical(message)) {
@@ -139,6 +147,30 @@ public final class RaftNode {
       }
     } else if (postponesElection && getLeaderId() == senderId) {
       context.timer.onLeaderContact();
+    }
+  }
+
+  /**
+   * Reports that {@link RaftTransport#isDown} has become true of {@code nodeId}. If that node was
+   * the leader, an election starts without a timeout. Its winner commits at once, but gets its
+   * lease only once the previous one has ended.
+   *
+   * @param campaignsFirst true on one of the followers, so that the vote is not split
+   */
+  public void onPeerDown(long now, int nodeId, boolean campaignsFirst) {
+    context.timer.advanceTo(now);
+    if (nodeId != context.lastLeaderId) {
+      return;
+    }
+    if (context.getRole() instanceof Follower follower && follower.getLeaderId() == nodeId) {
+      follower.scheduleEarlyElection(
+          context.getHealth() == Health.LAGGING ? 3 : campaignsFirst ? 0 : 1);
+    }
+    // The first follower may have noticed earlier, and repeats its request only at its next tick.
+    IgnoredRequest ignored = ignoredPreVote;
+    ignoredPreVote = null;
+    if (ignored != null) {
+      handleMessage(now, ignored.senderId(), ignored.request());
     }
   }
 
@@ -300,10 +332,23 @@ public final class RaftNode {
     return recovery == null ? null : recovery.findBlockingVoters();
   }
 
-  /** Returns whether this replica leads and no other can have been elected. */
+  /**
+   * Returns whether this replica leads and no other holds a lease. A later leader may already
+   * commit; see {@link #findConfirmationAge}.
+   */
   public boolean hasLease(long now) {
     context.timer.advanceTo(now);
     return context.getRole() instanceof Leader leader && leader.hasLease();
+  }
+
+  /**
+   * Returns how many nanoseconds ago no later leader had been elected yet, or -1 unless this
+   * replica holds the lease.
+   */
+  public long findConfirmationAge(long now) {
+    return hasLease(now) && context.getRole() instanceof Leader leader
+        ? leader.getConfirmationAge()
+        : -1;
   }
 
   public boolean isLeader() {
@@ -359,7 +404,8 @@ public final class RaftNode {
   /** A request that fails this test does not even raise the term, so it cannot disturb a leader. */
   private boolean isOpenTo(VoteRequest request) {
     return !context.getHardState().recovering()
-        && (request.kind() == VoteKind.TRANSFER || !(isLeader() || context.timer.isSticky()));
+        && (request.kind() == VoteKind.TRANSFER
+            || (!isLeader() && (!context.timer.isSticky() || context.permitsEarlyElection())));
   }
 
   private static boolean isTermHypothetical(Message message) {
@@ -383,10 +429,15 @@ public final class RaftNode {
       context.setBlockingElection(true);
     }
     if (!isVoteAvailable || logOrder < 0) {
-      context.transport.send(senderId, new VoteResponse(getTerm(), request.kind(), false));
+      context.transport.send(senderId, new VoteResponse(getTerm(), request.kind(), false, 0));
+      if (logOrder < 0
+          && context.permitsEarlyElection()
+          && context.getRole() instanceof Follower follower) {
+        follower.scheduleEarlyElection(0);
+      }
       return;
     }
-    VoteResponse grant = new VoteResponse(request.term(), request.kind(), true);
+    VoteResponse grant = new VoteResponse(request.term(), request.kind(), true, context.getLeaseDelay(request.kind()));
     if (isPreVote) {
       if (votedFor != 0 && votedFor != context.nodeId && !context.isHardStateDurable()) {
         return; // A new term would outdate the vote that is being written. The sender asks again.

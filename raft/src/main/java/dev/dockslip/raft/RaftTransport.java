@@ -28,6 +28,14 @@ public interface RaftTransport {
     return 0;
   }
 
+  /**
+   * Returns whether the process of {@code nodeId} seems to have ended. A wrong answer can cause an
+   * election, but affects no safety property.
+   */
+  default boolean isDown(int nodeId) {
+    return false;
+  }
+
   /** Returns whether the link from {@code nodeId} was recently too slow for a leader. */
   default boolean isDegraded(int nodeId) {
     return false;

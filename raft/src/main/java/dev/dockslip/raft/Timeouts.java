@@ -13,6 +13,15 @@ public final class Timeouts {
   /** The lease that a heartbeat earns. Its margin to {@link #STICKINESS} covers clock drift. */
   static final long LEASE = 250 * MILLISECOND;
 
+  /**
+   * The longest time after an election in which an earlier leader may still hold its lease. That
+   * happens only if voters have seen that leader's process end, and were wrong.
+   */
+  public static final long MAX_LEASE_DELAY = STICKINESS;
+
+  /** How long a follower of an ended process lets another one campaign first. */
+  static final long EARLY_ELECTION_TURN = TICK;
+
   /** The part of a round trip above this extends leases, stickiness and election timeouts. */
   public static final long BASE_ROUND_TRIP = 100 * MILLISECOND;
 

@@ -40,7 +40,8 @@ final class RaftSimulationTest {
     WIPE,
     COPY_DISK,
     ROLL_BACK,
-    LOSE_STATE
+    LOSE_STATE,
+    REPORT_DOWN
   }
 
   @ParameterizedTest(name = "{1} voters on {0} nodes")
@@ -106,6 +107,7 @@ final class RaftSimulationTest {
 
     void healAndRequireProgress() {
       group.unblockRoutes();
+      group.nodes.forEach(node -> node.downIds.clear());
       group.lossProbability = 0;
       group.delayProbability = 0;
       for (SimulatedNode node : group.nodes) {
@@ -149,6 +151,7 @@ final class RaftSimulationTest {
         case PAUSE -> node.pause(random.nextInt(1_500));
         case ISOLATE -> group.isolateNode(node.id);
         case BLOCK_ROUTE -> group.blockRoute(node.id, chooseNode().id);
+        case REPORT_DOWN -> reportDown(node);
         case UNBLOCK -> group.unblockRoutes();
         case SLOW_DISK -> node.fsyncMillis = random.nextBoolean() ? 1 : random.nextInt(400);
         case HEALTH ->
@@ -176,6 +179,20 @@ final class RaftSimulationTest {
                               node.storage.replaceContents(copy.log());
                               node.checkpoint = copy.checkpoint();
                             }));
+      }
+    }
+
+    /** Makes most nodes believe for a while that {@code node} is down, whether it is or not. */
+    private void reportDown(SimulatedNode node) {
+      if (random.nextBoolean()) {
+        group.isolateNode(node.id);
+        group.schedule(random.nextInt(1_000), group::unblockRoutes);
+      }
+      for (SimulatedNode other : group.nodes) {
+        if (other.id != node.id && random.nextInt(5) > 0) {
+          other.reportDown(node.id, random.nextBoolean());
+          group.schedule(random.nextInt(500), () -> other.downIds.remove(node.id));
+        }
       }
     }
 

@@ -93,7 +93,7 @@ final class RecoveryTest extends GroupScenario {
     group.sendObserver = (_, message) -> messages.add(message);
     wiped.receive(otherId, new VoteRequest(1, VoteKind.TRANSFER, new EntryId(1, 1)));
     group.runFor(10);
-    assertThat(messages).contains(new VoteResponse(1, VoteKind.TRANSFER, false));
+    assertThat(messages).contains(new VoteResponse(1, VoteKind.TRANSFER, false, 0));
   }
 
   @Test

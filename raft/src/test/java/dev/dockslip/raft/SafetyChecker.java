@@ -16,7 +16,9 @@ final class SafetyChecker {
   private final List<Long> commitTerms = new ArrayList<>();
 
   private final TreeMap<Long, String> leadersByTerm = new TreeMap<>();
+  private final TreeMap<Long, Long> electionMillisByTerm = new TreeMap<>();
   private final Map<EntryId, String> entryContents = new HashMap<>();
+  private long lastLeaseTerm;
 
   SafetyChecker(Membership initialMembership) {
     this.initialMembership = initialMembership;
@@ -40,7 +42,8 @@ final class SafetyChecker {
   }
 
   /** Election safety: one process leads each term. Returns whether the term is new. */
-  boolean checkElectionSafety(String process, long term) {
+  boolean checkElectionSafety(String process, long term, long nowMillis) {
+    electionMillisByTerm.putIfAbsent(term, nowMillis);
     String previous = leadersByTerm.putIfAbsent(term, process);
     require(
         previous == null || previous.equals(process),
@@ -65,10 +68,21 @@ final class SafetyChecker {
     }
   }
 
-  /** Lease exclusivity: nobody has been elected after the holder of a lease. */
-  void checkLease(long term) {
+  /**
+   * Lease exclusivity: no later leader has held a lease, or was elected before {@code
+   * confirmedMillis}. Without early elections, none has been elected at all.
+   */
+  void checkLease(long term, long confirmedMillis, boolean permitsEarlyElection) {
+    require(term >= lastLeaseTerm, "lease order (term, later term)", term, lastLeaseTerm);
+    lastLeaseTerm = term;
     require(
-        leadersByTerm.lastKey() == term,
+        electionMillisByTerm.tailMap(term, false).values().stream()
+            .allMatch(electionMillis -> electionMillis >= confirmedMillis),
+        "lease confirmation (term, time)",
+        term,
+        confirmedMillis);
+    require(
+        permitsEarlyElection || leadersByTerm.lastKey() == term,
         "lease exclusivity (lease term, later term)",
         term,
         leadersByTerm.lastKey());

@@ -32,6 +32,9 @@ final class SimulatedGroup {
 
   int maxJitterMillis;
 
+  /** Whether any node has believed another to be down, which permits an early election. */
+  boolean hasReportedDown;
+
   /** Sees every message that is sent. */
   BiConsumer<Integer, Message> sendObserver = (_, _) -> {};
 

@@ -1,4 +1,6 @@
 package dev.dockslip.raft;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One replica with its process, disk, clock and state machine. Every step is checked for safety.
@@ -13,6 +15,10 @@ final class SimulatedNode implements RaftTransport {
   double clockRate = 1;
   EntryId checkpoint = EntryId.NONE;
   int installedSnapshotCount;
+
+  /** The nodes whose process this one believes to have ended. */
+  final Set<Integer> downIds = new HashSet<>();
+
 
   private final SimulatedGroup group;
   private int processNumber;
@@ -82,6 +88,12 @@ final class SimulatedNode implements RaftTransport {
     pauseEnd = group.nowMillis + millis;
   }
 
+  void reportDown(int nodeId, boolean campaignsFirst) {
+    downIds.add(nodeId);
+    group.hasReportedDown = true;
+    schedule(0, () -> raft.onPeerDown(getNow(), nodeId, campaignsFirst));
+  }
+
   void propose(byte[] command) {
     schedule(0, () -> raft.propose(raft.getTerm(), command));
   }
@@ -128,6 +140,11 @@ final class SimulatedNode implements RaftTransport {
   }
 
   @Override
+  public boolean isDown(int nodeId) {
+    return downIds.contains(nodeId);
+  }
+
+  @Override
   public void requestSnapshot(int nodeId) {
     SimulatedNode follower = group.getNode(nodeId);
     long term = raft.getTerm();
@@ -157,14 +174,11 @@ final class SimulatedNode implements RaftTransport {
     SafetyChecker checker = group.checker;
     if (raft.isLeader()
         && checker.checkElectionSafety(
-            "node " + id + " process " + processNumber, raft.getTerm())) {
+            "node " + id + " process " + processNumber, raft.getTerm(), group.nowMillis)) {
       checker.checkLeaderCompleteness(raft.getTerm(), storage);
-      group.nodes.stream()
-          .filter(SimulatedNode::hasLease)
-          .forEach(holder -> checker.checkLease(holder.raft.getTerm()));
     }
-    if (hasLease()) {
-      checker.checkLease(raft.getTerm());
+    if (raft.isLeader()) {
+      group.nodes.stream().filter(SimulatedNode::hasLease).forEach(SimulatedNode::checkLease);
     }
     for (long index = storage.getLastIndex();
         index > Math.max(appliedIndex, storage.getLastIndex() - 3);
@@ -183,6 +197,11 @@ final class SimulatedNode implements RaftTransport {
       isSyncing = true;
       schedule(fsyncMillis, () -> finishSync(position));
     }
+  }
+
+  private void checkLease() {
+    long ageMillis = Math.round(raft.findConfirmationAge(getNow()) / clockRate / 1_000_000);
+    group.checker.checkLease(raft.getTerm(), group.nowMillis - ageMillis, group.hasReportedDown);
   }
 
   private void finishSync(long position) {

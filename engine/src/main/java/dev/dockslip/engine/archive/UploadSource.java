@@ -16,8 +16,8 @@ public interface UploadSource {
   long findTerm(long index);
 
   /**
-   * Returns the current time in epoch milliseconds, if no other replica can know of a higher commit
-   * index than {@link #getCommitIndex}. Otherwise returns 0.
+   * Returns a recent time in epoch milliseconds at which no replica had a higher commit index than
+   * {@link #getCommitIndex} is now, or 0 if no such time is known.
    */
   long findCommitTimeMillis();
 

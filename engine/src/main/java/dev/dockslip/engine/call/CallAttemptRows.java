@@ -1,5 +1,6 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.raft.Timeouts;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
@@ -140,8 +141,9 @@ final class CallAttemptRows {
   /** Returns when the earlier attempts with an unknown outcome end, or null if there is none. */
   private @Nullable Long findAbandonNanos(StoredCall call, @Nullable RetryState state) {
     if (state == null) {
-      // The end of a term does not abandon its attempts.
+      // The end of a term does not abandon its attempts, and its lease may outlast it.
       return context.host().getNanoTime()
+          + Timeouts.MAX_LEASE_DELAY
           + context.services().getMaxTimeout(call.request().service(), call.origin()).toNanos();
     }
     Long ageMillis = state.ambiguityAgeMillis();

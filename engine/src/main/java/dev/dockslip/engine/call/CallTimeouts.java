@@ -1,5 +1,6 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.raft.Timeouts;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -24,7 +25,7 @@ public final class CallTimeouts {
   private final CallResults results;
 
   /** No earlier leader starts an attempt after this, because its lease has ended. */
-  private final long termStartNanos;
+  private final long leaseStartNanos;
 
   CallTimeouts(LeaderContext context, CallTable table, CallQueues queues, CallResults results) {
     this.context = context;
@@ -32,7 +33,7 @@ public final class CallTimeouts {
     this.table = table;
     this.queues = queues;
     this.results = results;
-    termStartNanos = clock.getNanoTime();
+    leaseStartNanos = clock.getNanoTime() + Timeouts.MAX_LEASE_DELAY;
   }
 
   /**
@@ -89,9 +90,9 @@ public final class CallTimeouts {
 
   /** Makes a stopped call unresolved, or returns false if an attempt can still be in flight. */
   private boolean finishStop(byte[] rowKey, StoredCall call) {
-    Duration termAge = Duration.ofNanos(clock.getNanoTime() - termStartNanos);
+    Duration leaseAge = Duration.ofNanos(clock.getNanoTime() - leaseStartNanos);
     if (queues.isActive(rowKey)
-        || (queues.isInherited(rowKey) && termAge.compareTo(getAttemptTimeout(call)) < 0)) {
+        || (queues.isInherited(rowKey) && leaseAge.compareTo(getAttemptTimeout(call)) < 0)) {
       return false;
     }
 

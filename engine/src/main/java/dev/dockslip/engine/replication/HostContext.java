@@ -39,6 +39,7 @@ final class HostContext {
   final AddressProbe addressProbe;
   final ExtendedLeaseMarker extendedLeaseMarker;
   final QueueingLimit queueingLimit = new QueueingLimit();
+  final PeerLiveness peerLiveness = new PeerLiveness(this::onPeerDown);
   final ClockEstimator clockEstimator = new ClockEstimator();
   final SurvivorClock survivorClock;
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
@@ -328,6 +329,11 @@ final class HostContext {
     if (!loop.isStopped()) {
       logStore.flush();
     }
+  }
+
+  private void onPeerDown(int peerId) {
+    // Later, because a connection can close while a replica sends.
+    loop.execute(() -> getSharedReplicas(peerId).forEach(replica -> replica.onPeerDown(peerId)));
   }
 
   private void closeConnections() {

@@ -73,6 +73,7 @@ final class InboundLink implements PeerConnections.Handler {
       host.connections.close(connection);
     }
     connection = newConnection;
+    host.peerLiveness.setConnected(peerId, true);
     peerPlacementVersion = 0;
     // The peer judges the remembered position by the groups that the two share.
     sendPlacementIfNewer(hello.placementVersion());
@@ -174,6 +175,7 @@ final class InboundLink implements PeerConnections.Handler {
     connection = null;
     lastPing = null;
     pingCountsByGroup.clear();
+    host.peerLiveness.setConnected(peerId, false);
   }
 
   private static boolean isHeartbeatOrResponse(Message message) {

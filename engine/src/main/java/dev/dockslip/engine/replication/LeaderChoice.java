@@ -26,6 +26,11 @@ final class LeaderChoice {
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
+  private List<Integer> replicaIds = List.of();
+
+  /** The index of this partition among those that have the same preferred leader. */
+  private int rank;
+
   private boolean hasStartedHandover;
   private boolean isPrepared;
   private long targetDeadlineNanos;
@@ -50,9 +55,21 @@ final class LeaderChoice {
             .filter(other -> other.replicas().getFirst() == preferredId)
             .map(Placement.Partition::id)
             .toList();
-    int rank = preferredPartitions.indexOf(group);
+    replicaIds = assignment.replicas();
+    rank = Math.max(0, preferredPartitions.indexOf(group));
     raft.setPreferredLeader(
-        preferredId, rank < 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
+        preferredId, rank == 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
+  }
+
+  /**
+   * Returns whether this replica campaigns first when {@code leaderId} is down. That is the
+   * preferred leader, and otherwise the followers take turns, which divides a node's partitions.
+   */
+  boolean isFirstSuccessorOf(int leaderId) {
+    List<Integer> followerIds = replicaIds.stream().filter(id -> id != leaderId).sorted().toList();
+    int preferredId = replicaIds.getFirst();
+    return host.nodeId
+        == (preferredId == leaderId ? followerIds.get(rank % followerIds.size()) : preferredId);
   }
 
   boolean avoidsLeadership(ReplicaListener stateMachine) {

@@ -73,6 +73,7 @@ final class OutboundLink implements PeerConnections.Handler {
   private boolean isResponseDue;
   private int silentTicks = RECONNECT_DELAY_TICKS;
   private int ticksSincePing;
+  private long establishedTicks;
 
   /** The ticks since the first attempt to connect after the last success, from 1, or else 0. */
   private long connectingTicks;
@@ -103,6 +104,7 @@ final class OutboundLink implements PeerConnections.Handler {
   void tick() {
     boolean isReplicating = host.isReplicationPeer(peerId);
     ticksSincePing++;
+    establishedTicks = isEstablished() ? establishedTicks + 1 : 0;
     connectingTicks += connectingTicks > 0 ? 1 : 0;
     if (connection == null) {
       silentTicks = Math.min(silentTicks + 1, RECONNECT_DELAY_TICKS);
@@ -277,6 +279,12 @@ final class OutboundLink implements PeerConnections.Handler {
   public void onClose() {
     if (isEstablished()) {
       logIfReplicating("Node {} is disconnected from node {}");
+      // The next attempt shows whether the peer is down. A peer that keeps closing is not flooded.
+      if (establishedTicks >= RECONNECT_DELAY_TICKS) {
+        host.loop.execute(this::connectIfNeeded);
+      }
+    } else if (state == State.AWAITING_HELLO_RESPONSE) {
+      host.peerLiveness.setRefusing(peerId, true);
     }
     state = State.DISCONNECTED;
     connection = null;
@@ -300,6 +308,7 @@ final class OutboundLink implements PeerConnections.Handler {
     connectingTicks = Math.max(1, connectingTicks);
     silentTicks = 0;
     ticksSincePing = 0;
+    establishedTicks = 0;
     isResponseDue = true;
     connectedAddress = host.getPeerAddress(peerId);
     connection = host.connections.connect(connectedAddress, this);
@@ -308,6 +317,7 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private void handleHelloResponse(HelloResponse response) {
     peerBootId = response.bootId();
+    host.peerLiveness.setRefusing(peerId, false);
     if (!host.isRemoved(peerId) && host.bootHistory.isRolledBack(response.rememberedPosition())) {
       handleRollback(response.rememberedPosition());
     }

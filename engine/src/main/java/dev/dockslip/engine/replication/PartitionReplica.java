@@ -234,6 +234,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     raft.onMessagesDelayed(host.loop.getNanoTime(), senderId, postponesElection);
   }
 
+  void onPeerDown(int peerId) {
+    raft.onPeerDown(host.loop.getNanoTime(), peerId, leaderChoice.isFirstSuccessorOf(peerId));
+    scheduleFlush();
+  }
+
   void onDurable(long now, long position) {
     long commitIndex = raft.getCommitIndex();
     boolean wasLeader = raft.isLeader();

@@ -26,7 +26,8 @@ public interface Replica {
 
   /**
    * Returns whether this replica leads in {@code term} and a majority has answered a heartbeat so
-   * recently that no other leader can have been elected, given bounded clock drift.
+   * recently that no other leader holds a lease, given bounded clock drift. A successor may already
+   * commit, so a lease permits no read.
    */
   boolean hasLease(long term);
 

@@ -93,6 +93,12 @@ final class ReplicaArchiver implements UploadSource {
         : Optional.empty();
   }
 
+  /** Returns whether this replica holds the lease, but may have had a successor at {@code nanos}. */
+  boolean awaitsConfirmationOf(long nanos) {
+    long now = host.loop.getNanoTime();
+    return raft.findConfirmationAge(now) > now - nanos;
+  }
+
   /** Returns whether a node that shuts down has nothing left that it could upload. */
   boolean isDrained() {
     return uploader == null
@@ -170,11 +176,12 @@ final class ReplicaArchiver implements UploadSource {
   @Override
   public long findCommitTimeMillis() {
     long now = host.loop.getNanoTime();
-    if (!raft.hasLease(now) || findTerm(raft.getCommitIndex()) != raft.getTerm()) {
+    long ageNanos = raft.findConfirmationAge(now);
+    if (ageNanos < 0 || findTerm(raft.getCommitIndex()) != raft.getTerm()) {
       return 0;
     }
     ClockBounds bounds = replica.estimateClockBounds(now);
-    return bounds == null ? 0 : bounds.getEarliestMillis(now);
+    return bounds == null ? 0 : bounds.getEarliestMillis(now - ageNanos);
   }
 
   @Override

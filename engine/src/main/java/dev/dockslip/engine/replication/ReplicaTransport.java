@@ -62,6 +62,11 @@ final class ReplicaTransport implements RaftTransport {
   }
 
   @Override
+  public boolean isDown(int nodeId) {
+    return host.peerLiveness.isDown(nodeId);
+  }
+
+  @Override
   public boolean isDegraded(int nodeId) {
     return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
   }

@@ -89,6 +89,7 @@ public final class ReplicationHost {
   private final InboundConnections inboundConnections;
   private final SeedRotation seedRotation;
   private final WaitReasons waitReasons;
+  private final ArchivePositionQueries archivePositionQueries;
   private long tickCount;
 
   /**
@@ -125,6 +126,7 @@ public final class ReplicationHost {
     inboundConnections = new InboundConnections(host, listener);
     seedRotation = new SeedRotation(host, seeds, configuredPlacement);
     waitReasons = new WaitReasons(host, seedRotation);
+    archivePositionQueries = new ArchivePositionQueries(host);
     LogTrust.applyLogCondition(host);
   }
 
@@ -179,11 +181,9 @@ public final class ReplicationHost {
     return host.isConnected(nodeId);
   }
 
-  /** Returns the position of each partition that this node certainly leads, and uploads. */
-  public List<Response.ArchivePosition> listArchivePositions() {
-    return host.replicas.values().stream()
-        .flatMap(replica -> replica.getArchiver().findPosition().stream())
-        .toList();
+  /** See {@link ArchivePositionQueries#addQuery}. */
+  public void queryArchivePositions(Consumer<List<Response.ArchivePosition>> callback) {
+    archivePositionQueries.addQuery(callback);
   }
 
   /** Returns the progress of each group that this node leads. */
@@ -268,6 +268,12 @@ public final class ReplicationHost {
     if (replica != null) {
       replica.transferLeadership(nodeId);
     }
+  }
+
+  /** Returns the term in which this node holds the lease of {@code partition}, or 0. */
+  public long getLeaseTerm(int partition) {
+    PartitionReplica replica = host.replicas.get(partition);
+    return replica != null && replica.hasLease(replica.getTerm()) ? replica.getTerm() : 0;
   }
 
   /** Returns the status of each local partition. */
@@ -404,6 +410,7 @@ public final class ReplicationHost {
     for (PartitionReplica replica : host.replicas.values()) {
       replica.tick(host.loop.getNanoTime(), isDiskStalled);
     }
+    archivePositionQueries.tick();
     if (tickCount % PEER_POSITION_SAVE_INTERVAL_TICKS == 0) {
       inboundConnections.savePeerPositions();
     }

@@ -37,7 +37,7 @@ final class PeerProtocolTest extends ClusterScenario {
           new Message.AppendRejected(7, new EntryId(4, 5), 9, -8, Health.RECOVERING),
           new Message.TermOutdated(7),
           new Message.VoteRequest(7, Message.VoteKind.TRANSFER, new EntryId(4, 5)),
-          new Message.VoteResponse(7, Message.VoteKind.ELECTION, true),
+          new Message.VoteResponse(7, Message.VoteKind.ELECTION, true, 250_000_000),
           new Message.TimeoutNow(7),
           new Message.RecoveryRequest(7, -3),
           new Message.RecoveryResponse(7, -3, new EntryId(4, 5), true));

@@ -47,6 +47,9 @@ public final class Simulation {
   /** The checker name of a log that stays far above its retention once all work is done. */
   public static final String BOUNDED_LOG = "BoundedLog";
 
+  /** The checker name of a violation that the {@link LeaseMonitor} finds. */
+  public static final String EXCLUSIVE_LEASE = "ExclusiveLease";
+
   /**
    * A seed that is a multiple of this also runs a {@link RecoverySimulation}, and the next one a
    * {@link RestoreSimulation}.
@@ -133,6 +136,7 @@ public final class Simulation {
   }
 
   private List<Violation> run() {
+    LeaseMonitor leases = new LeaseMonitor(cluster);
     faults.start();
     simulator.runFor(configuration.faultDuration());
     faults.heal();
@@ -145,6 +149,9 @@ public final class Simulation {
       return List.of(new Violation(PROGRESS, unfinishedWork + cluster.describeNodes()));
     }
     List<Violation> violations = findOversizedLogs();
+    if (leases.findViolation() instanceof String violation) {
+      violations.add(new Violation(EXCLUSIVE_LEASE, violation));
+    }
     violations.addAll(
         Checker.findViolations(
             new CompletedRun(

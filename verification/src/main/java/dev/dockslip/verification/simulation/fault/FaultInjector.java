@@ -146,6 +146,7 @@ public final class FaultInjector {
       case CONNECTION_STALL -> networkFaults.stallConnections(durationNanos);
       case PARTITION -> networkFaults.splitHosts();
       case PEER_ISOLATION -> networkFaults.isolateFromPeers(node);
+      case PEER_REFUSAL -> networkFaults.refuseConnections(node);
       case ONE_WAY_PARTITION -> networkFaults.blockOneDirection(node);
       case PARTIAL_PARTITION -> networkFaults.blockRandomLinks();
       case KILL -> startReversibleFault(node::kill, node::start);

@@ -10,6 +10,9 @@ public enum FaultType {
   PARTITION,
   /** Cuts a node from its peers but not from clients, so that it becomes a zombie. */
   PEER_ISOLATION,
+  /** Like {@link #PEER_ISOLATION}, but connections are reset and refused, as after a kill. */
+  PEER_REFUSAL,
+
   /** Blocks all that a node sends, or all that it receives. */
   ONE_WAY_PARTITION,
   /** Blocks random links, in one direction each. */

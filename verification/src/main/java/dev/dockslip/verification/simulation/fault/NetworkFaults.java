@@ -47,6 +47,10 @@ final class NetworkFaults {
                 || (target.equals(node.getHost()) && nodeHosts.contains(source)));
   }
 
+  Runnable refuseConnections(SimulatedNode node) {
+    return network.refuseConnections(node.getHost(), nodeHosts);
+  }
+
   Runnable blockOneDirection(SimulatedNode node) {
     boolean blocksOutput = simulator.drawChance(0.5);
     return blockLinks((source, target) -> node.getHost().equals(blocksOutput ? source : target));

@@ -112,6 +112,10 @@ public final class SimulatedConnection implements Connection {
     stalledUntilNanos = simulator.getNowNanos() + durationNanos;
   }
 
+  String getRemoteHost() {
+    return remoteHost;
+  }
+
   SimulatedProcess getProcess() {
     return process;
   }
@@ -204,7 +208,7 @@ public final class SimulatedConnection implements Connection {
 
   private void acceptOrRefuse() {
     SimulatedNetwork.Acceptor acceptor = network.findAcceptor(serverAddress);
-    if (acceptor == null || (isClosed && segments.size() < 2)) {
+    if (acceptor == null || network.isRefused(process.getHost(), remoteHost) || (isClosed && segments.size() < 2)) {
       segments.clear();
       markClosed();
       return;

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.Network;
 import java.time.Duration;
@@ -40,6 +42,7 @@ public final class SimulatedNetwork {
   private final Settings settings;
   private final Map<String, Acceptor> acceptors = new HashMap<>();
   private final Map<Link, Integer> blockCounts = new HashMap<>();
+  private final List<Link> refusedLinks = new ArrayList<>();
   private final Set<String> poweredOffHosts = new HashSet<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final Map<String, Long> delayNanosByHost = new HashMap<>();
@@ -96,6 +99,25 @@ public final class SimulatedNetwork {
         new Link(sourceHost, targetHost), (link, count) -> count == 1 ? null : count - 1);
   }
 
+  /**
+   * Resets the connections between {@code host} and {@code peerHosts}, and refuses new ones, as a
+   * firewall does. Returns the action that ends this. Calls nest.
+   */
+  public Runnable refuseConnections(String host, List<String> peerHosts) {
+    List<Link> links =
+        peerHosts.stream()
+            .filter(peerHost -> !peerHost.equals(host))
+            .flatMap(peerHost -> Stream.of(new Link(host, peerHost), new Link(peerHost, host)))
+            .toList();
+    refusedLinks.addAll(links);
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (isRefused(connection.getProcess().getHost(), connection.getRemoteHost())) {
+        connection.abort(/* notifiesPeer= */ true);
+      }
+    }
+    return () -> links.forEach(refusedLinks::remove);
+  }
+
   /** Limits each direction of each connection to {@code bytesPerSecond}, for later frames. */
   public void limitBandwidth(double bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
@@ -133,6 +155,10 @@ public final class SimulatedNetwork {
   boolean isReachable(String sourceHost, String targetHost) {
     return !poweredOffHosts.contains(targetHost)
         && (blockCounts.isEmpty() || !blockCounts.containsKey(new Link(sourceHost, targetHost)));
+  }
+
+  boolean isRefused(String sourceHost, String targetHost) {
+    return refusedLinks.contains(new Link(sourceHost, targetHost));
   }
 
   @Nullable Acceptor findAcceptor(String address) {

@@ -296,6 +296,13 @@ public final class SimulatedNode {
         .orElse(0);
   }
 
+  /** Returns the term of this node's lease of {@code partition}, or 0. A paused node has none. */
+  public long getLeaseTerm(int partition) {
+    return node == null || requireNonNull(process).isPaused()
+        ? 0
+        : node.getReplication().getLeaseTerm(partition);
+  }
+
   /** Returns the metrics of the running process. */
   public EngineMetrics getMetrics() {
     return requireNonNull(node).getMetrics();

@@ -42,6 +42,8 @@ enum Mutation {
       "LinearizableReads"),
   LEADER_FENCE_REMOVED(
       Rewrite.replaceResult("raft.RaftNode.handleAppend", "getTerm", 0L), "NoFatalError"),
+  LEASE_STARTS_AT_ELECTION(
+      Rewrite.replaceResult("raft.Leader.hasLease", "hasLeaseStarted", 1), "ExclusiveLease"),
   CONSUMER_FENCE_REMOVED(
       Rewrite.replaceResult("client.Cursor.advance", "equals", 1), "EmitsExactlyOnce"),
   CALL_BEFORE_INTENT(
