@@ -198,7 +198,7 @@ final class BenchOptions {
   @Option(
       names = "--server-cores",
       paramLabel = "LIST",
-      description = "Pins the three nodes, as in 0-7 (default: the generator's cores).")
+      description = "Pins the three nodes together, as in 0-7, or each by itself, as in 0-1/2-3/4-5 (default: the generator's cores).")
   @Nullable String serverCores;
 
   @Option(
@@ -235,7 +235,7 @@ final class BenchOptions {
       names = "--kill-at",
       paramLabel = "SECONDS",
       description =
-          "Kills a node this long after the preload, and restarts it 5 s later. Prints the time until it is ready. CPU is then not measured.")
+          "Kills a node this long after the preload, and restarts it 5 s later. Reports the failover and the time until it is ready. CPU is then not measured.")
   @Nullable Integer killSeconds;
 
   @Option(

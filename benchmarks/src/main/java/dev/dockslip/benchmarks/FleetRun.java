@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import java.util.Optional;
 import dev.dockslip.benchmarks.fleet.DockslipFleet;
 import dev.dockslip.benchmarks.fleet.FleetSession;
 import dev.dockslip.benchmarks.fleet.FleetSystem;
@@ -60,7 +61,7 @@ final class FleetRun implements WorkloadRun {
         new FleetSession(
             workload, system, options.senderCount, options.inFlightCount, progress, violations)) {
       session.preloadKeys();
-      CompletableFuture<Void> restart = cluster.scheduleRestart(progress);
+      Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
       for (Rate rate : options.rates) {
         session.measureRate(
             rate,
@@ -68,8 +69,9 @@ final class FleetRun implements WorkloadRun {
             Duration.ofSeconds(options.durationSeconds),
             cluster.listServers());
       }
-      restart.join();
-      return session.verifyRun(directory.getServiceLogDirectory());
+      restart.ifPresent(NodeRestart::awaitReady);
+      List<RateResult> results = session.verifyRun(directory.getServiceLogDirectory());
+      return restart.map(each -> each.addFigures(results)).orElse(results);
     } catch (IllegalStateException failure) {
       violations.add(String.valueOf(failure.getMessage()));
       return List.of();

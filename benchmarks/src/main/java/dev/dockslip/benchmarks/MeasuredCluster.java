@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import java.util.Optional;
 import dev.dockslip.benchmarks.resources.ServerProcess;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.server.cluster.LocalCluster;
@@ -20,7 +21,6 @@ record MeasuredCluster(
     ClientConfiguration clientConfiguration,
     @Nullable LocalCluster localCluster,
     @Nullable Integer killSeconds) {
-  private static final int DOWNTIME_SECONDS = 5;
 
   /** Returns the nodes' processes, or none if they are remote or one will be replaced. */
   List<ServerProcess> listServers() {
@@ -29,24 +29,11 @@ record MeasuredCluster(
         : localCluster.getNodes().stream().map(MeasuredCluster::findProcess).toList();
   }
 
-  /** Schedules the kill, if there is one. The future completes once the node is ready again. */
-  CompletableFuture<Void> scheduleRestart(PrintWriter progress) {
-    if (localCluster == null || killSeconds == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    LocalNode node = localCluster.getNodes().getFirst();
-    return CompletableFuture.runAsync(
-            node::kill, CompletableFuture.delayedExecutor(killSeconds, TimeUnit.SECONDS))
-        .thenRunAsync(
-            () -> {
-              long startNanos = System.nanoTime();
-              node.start();
-              localCluster.awaitReady(LocalCluster.START_TIMEOUT);
-              progress.printf(
-                  "Restarted node %d: ready after %d ms%n",
-                  node.getId(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-            },
-            CompletableFuture.delayedExecutor(DOWNTIME_SECONDS, TimeUnit.SECONDS));
+  /** Schedules the kill and the restart, if there are any. */
+  Optional<NodeRestart> scheduleRestart(BenchOptions options, PrintWriter progress) {
+    return localCluster == null || killSeconds == null
+        ? Optional.empty()
+        : Optional.of(new NodeRestart(localCluster, options, killSeconds, progress));
   }
 
   private static ServerProcess findProcess(LocalNode node) {

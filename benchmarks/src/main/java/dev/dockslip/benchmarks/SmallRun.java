@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.benchmarks.http.BatchSubmitter;
@@ -135,12 +136,12 @@ final class SmallRun implements WorkloadRun {
           burst.setTimers(Duration.ofSeconds(options.warmUpSeconds));
         }
         var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
-        CompletableFuture<Void> restart = cluster.scheduleRestart(progress);
+        Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
         for (Rate rate : options.rates) {
           results.add(
               measureRate(generator, secondaryLoads, rendezvous, rate, cluster.listServers()));
         }
-        restart.join();
+        restart.ifPresent(each -> results.set(0, each.addFigures(results).getFirst()));
         if (burst != null) {
           progress.printf("Timer burst: drained in %,d ms%n", burst.awaitDrain().toMillis());
         }

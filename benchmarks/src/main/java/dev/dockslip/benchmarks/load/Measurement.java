@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.load;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.dockslip.examples.freight.SnakeCaseJson;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param eventsPerSecond the acknowledgements that arrived, over the measured time
  * @param worstWindowCommitP99Ms the highest p99 among consecutive 10 s windows
+ * @param callFreeMaxMsBySecond the longest call-free latency of the events due in each second
  * @param sendDelayP99Ms the part of the latency that passed before the producer took the event
  * @param firedTimerCount the reminders of the measured events, or the timers that were due during
  *     the measurement
@@ -37,6 +39,7 @@ public record Measurement(
     List<Double> commitP99MsByWindow,
     double callFreeCommitP50Ms,
     double callFreeCommitP99Ms,
+    @JsonIgnore List<Long> callFreeMaxMsBySecond,
     double emitP50Ms,
     double emitP99Ms,
     double sendDelayP99Ms,
@@ -76,6 +79,9 @@ public record Measurement(
         windowP99s,
         getMillis(callFreeCommits, 50),
         getMillis(callFreeCommits, 99),
+        IntStream.range(0, first.callFreeMaxMicrosBySecond().size())
+            .mapToObj(second -> findCallFreeMaxMillis(observations, second))
+            .toList(),
         getMillis(emits, 50),
         getMillis(emits, 99),
         getMillis(mergeLatencies(observations, Observation::sendDelays), 99),
@@ -92,6 +98,13 @@ public record Measurement(
         first.cpuUsPerEvent() == null ? null : roundToHundredths(first.cpuUsPerEvent()),
         roundToHundredths(
             observations.stream().mapToDouble(Observation::generatorCores).max().orElseThrow()));
+  }
+
+  private static long findCallFreeMaxMillis(List<Observation> observations, int second) {
+    return observations.stream()
+        .mapToLong(each -> Math.ceilDiv(each.callFreeMaxMicrosBySecond().get(second), 1_000))
+        .max()
+        .orElseThrow();
   }
 
   private static Histogram mergeLatencies(

@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.load;
 
+import java.util.stream.IntStream;
 import java.util.List;
 
 /** Follows the counters of a phase from the end of its warm-up. */
@@ -49,6 +50,9 @@ final class Meter {
         eventsPerSecond,
         phase.commitMicrosByWindow.stream().map(Latencies::copyOf).toList(),
         Latencies.copyOf(phase.callFreeCommitMicros),
+        IntStream.range(0, phase.callFreeMaxMicrosBySecond.length())
+            .mapToObj(phase.callFreeMaxMicrosBySecond::get)
+            .toList(),
         Latencies.copyOf(phase.emitMicros),
         Latencies.copyOf(phase.sendDelayMicros),
         Latencies.copyOf(phase.timerLatenessMicros),

@@ -12,6 +12,7 @@ public record Observation(
     double eventsPerSecond,
     List<Latencies> commitsByWindow,
     Latencies callFreeCommits,
+    List<Long> callFreeMaxMicrosBySecond,
     Latencies emits,
     Latencies sendDelays,
     Latencies timerLateness,

@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.load;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import dev.dockslip.benchmarks.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.HdrHistogram.Histogram;
  */
 final class Phase {
   static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
   final int firstSequence;
@@ -29,6 +31,10 @@ final class Phase {
   final List<Histogram> commitMicrosByWindow;
 
   final Histogram callFreeCommitMicros = createHistogram();
+
+  /** The longest call-free latency, by the second in which the event was due. */
+  final AtomicLongArray callFreeMaxMicrosBySecond;
+
   final Histogram emitMicros = createHistogram();
   final Histogram timerLatenessMicros = createHistogram();
 
@@ -48,6 +54,8 @@ final class Phase {
         Stream.generate(Phase::createHistogram)
             .limit(Math.ceilDiv(measuredNanos, WINDOW_NANOS))
             .toList();
+    callFreeMaxMicrosBySecond =
+        new AtomicLongArray((int) Math.ceilDiv(measuredNanos, SECOND_NANOS));
     startNanos = System.nanoTime();
   }
 
@@ -71,6 +79,10 @@ final class Phase {
           .recordValue(micros);
       if (isCallFree) {
         callFreeCommitMicros.recordValue(micros);
+        int second = (int) ((dueNanos - warmUpNanos - 1) / SECOND_NANOS);
+        if (micros > callFreeMaxMicrosBySecond.get(second)) {
+          callFreeMaxMicrosBySecond.accumulateAndGet(second, micros, Math::max);
+        }
       }
     }
     acknowledgedCount.increment();

@@ -100,7 +100,10 @@ public final class LocalClusterBuilder {
     return this;
   }
 
-  /** Pins all nodes to {@code cores}, a list for {@code taskset} such as {@code 0-7}. */
+  /**
+   * Pins all nodes to {@code cores}, a list for {@code taskset} such as {@code 0-7}. The nodes take
+   * several lists in turn, as in {@code 0-1/2-3/4-5}.
+   */
   public LocalClusterBuilder cores(String cores) {
     this.cores = cores;
     return this;

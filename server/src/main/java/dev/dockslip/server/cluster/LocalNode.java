@@ -92,7 +92,8 @@ public final class LocalNode {
     }
     List<String> command = new ArrayList<>(options.commandPrefix.apply(id));
     if (options.cores != null) {
-      command.addAll(List.of("taskset", "--cpu-list", options.cores));
+      String[] coreLists = options.cores.split("/", -1);
+      command.addAll(List.of("taskset", "--cpu-list", coreLists[(id - 1) % coreLists.length]));
     }
     List<String> jvmOptions = new ArrayList<>(options.jvmOptions);
     // See jvm-node.options.
