@@ -14,6 +14,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -57,13 +58,20 @@ public final class KnownClients {
   /** The time in which other partitions resend the messages that a former leader had queued. */
   private static final long MIN_OUTAGE_MILLIS = 1000;
 
-  /** An unanswered query, which covers the inputs that were submitted before {@code time}. */
-  private record Query(long sendNanos, long time, List<KeyLookup> lookups) {}
+  /**
+   * An unanswered query, which covers the inputs that were submitted before {@code time}.
+   *
+   * @param pausedNanos the sum of this node's pauses before the query
+   */
+  private record Query(long sendNanos, long time, long pausedNanos, Set<KeyLookup> lookups) {}
 
   private static final class Client {
     final long id;
+
+    /** The unanswered queries, oldest first. */
+    final ArrayDeque<Query> queries = new ArrayDeque<>(1);
+
     @Nullable Session session;
-    @Nullable Query query;
     long queryNanos;
 
     /** Since when an answer is awaited, without this node's pauses. Null between two queries. */
@@ -94,6 +102,7 @@ public final class KnownClients {
   private long handledTime;
   private long releaseTime;
   private long requestedTime;
+  private long pausedNanos;
   private boolean isAnyClientLagging;
 
   /** The watermark until {@link PartitionHeader#watermarkHoldEndTime}. */
@@ -145,7 +154,7 @@ public final class KnownClients {
   public void registerClient(Caller caller, Request.RegisterClient request) {
     if (request.isRegistered()) {
       Client client = attachClient(request.clientId(), caller.session());
-      client.query = null;
+      client.queries.clear();
       client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
     } else if (clientsById.remove(request.clientId()) != null) {
       context.journal().delete(createRowKey(request.clientId()));
@@ -156,13 +165,11 @@ public final class KnownClients {
   /** Takes the answer to a query. It also registers a client that was silent for too long. */
   public void handleReport(Caller caller, Request.ReportInputs report) {
     Client client = attachClient(report.clientId(), caller.session());
-    Query query = client.query;
-    if (query == null || query.sendNanos() != report.queryNanos()) {
+    Query query = removeAnsweredQuery(client, report.queryNanos());
+    if (query == null) {
       return;
     }
     ClientClock clientClock = caller.session().getClientClock();
-    client.query = null;
-    client.awaitedNanos = null;
     client.acceptedTime = convertTime(clientClock, report.bufferedNanos(), query);
     client.isLagging = query.time() - client.acceptedTime >= MIN_LAG_MILLIS;
     client.delayedTime =
@@ -181,6 +188,7 @@ public final class KnownClients {
   /** Keeps a pause of this node from counting as its clients' silence. */
   public void recordPause(long pauseNanos) {
     long nowNanos = clock.getNanoTime();
+    pausedNanos += pauseNanos;
     for (Client client : clientsById.values()) {
       if (client.awaitedNanos != null) {
         client.awaitedNanos = Math.min(client.awaitedNanos + pauseNanos, nowNanos);
@@ -227,21 +235,25 @@ public final class KnownClients {
     header.inputWatermark = watermark;
   }
 
-  /** Ends a round. Each client has one query at a time. */
+  /**
+   * Ends a round. A client that is slow to answer gets a further query per heartbeat, with the keys
+   * of the due timers, so that a timer waits for one answer instead of a series of them.
+   */
   public void sendQueries() {
     long spacingNanos = Math.min(clientsById.size() * QUERY_SPACING_NANOS, HEARTBEAT_NANOS);
     for (Client client : clientsById.values()) {
       Session session = client.session;
       long idleNanos = clock.getNanoTime() - client.queryNanos;
-      if (session != null && client.query == null && idleNanos >= spacingNanos) {
-        List<KeyLookup> lookups =
-            openLookups.stream()
-                .filter(lookup -> getCoveredTime(client, lookup) < lookup.time)
-                .toList();
-        boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
-        if (!lookups.isEmpty() || isBehind || idleNanos >= HEARTBEAT_NANOS) {
-          sendQuery(client, session, client.isLagging ? lookups : List.of());
-        }
+      boolean isPipelined = !client.queries.isEmpty();
+      if (session == null
+          || idleNanos < (isPipelined ? HEARTBEAT_NANOS : spacingNanos)
+          || (isPipelined && client.isSilent)) {
+        continue;
+      }
+      Set<KeyLookup> lookups = listUnaskedLookups(client);
+      boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
+      if (!lookups.isEmpty() || isBehind || (!isPipelined && idleNanos >= HEARTBEAT_NANOS)) {
+        sendQuery(client, session, client.isLagging || isPipelined ? lookups : Set.of());
       }
     }
   }
@@ -274,14 +286,44 @@ public final class KnownClients {
     openLookups.clear();
   }
 
-  private void sendQuery(Client client, Session session, List<KeyLookup> lookups) {
+  /** Returns the open lookups that no answer and no unanswered query of {@code client} covers. */
+  private Set<KeyLookup> listUnaskedLookups(Client client) {
+    if (openLookups.isEmpty()) {
+      return Set.of();
+    }
+    Set<KeyLookup> lookups = new LinkedHashSet<>(openLookups);
+    lookups.removeIf(lookup -> getCoveredTime(client, lookup) >= lookup.time);
+    client.queries.forEach(query -> query.lookups().forEach(lookups::remove));
+    return lookups;
+  }
+
+  /** Returns the query from {@code sendNanos}, or null. Earlier queries have lost their answers. */
+  private @Nullable Query removeAnsweredQuery(Client client, long sendNanos) {
+    if (client.queries.stream().noneMatch(query -> query.sendNanos() == sendNanos)) {
+      return null;
+    }
+    Query query;
+    do {
+      query = client.queries.remove();
+    } while (query.sendNanos() != sendNanos);
+
+    Query next = client.queries.peek();
+    client.awaitedNanos =
+        next == null
+            ? null
+            : Math.min(
+                next.sendNanos() + pausedNanos - next.pausedNanos(), context.host().getNanoTime());
+    return query;
+  }
+
+  private void sendQuery(Client client, Session session, Set<KeyLookup> lookups) {
     List<Long> keyHashes = new ArrayList<>();
     lookups.forEach(lookup -> keyHashes.addAll(lookup.getKeyHashes()));
     client.queryNanos = clock.getNanoTime();
     if (client.awaitedNanos == null) {
       client.awaitedNanos = client.queryNanos;
     }
-    client.query = new Query(client.queryNanos, handledTime, lookups);
+    client.queries.add(new Query(client.queryNanos, handledTime, pausedNanos, lookups));
     context
         .host()
         .respond(
