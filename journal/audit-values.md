@@ -46,8 +46,7 @@ The check calls the getter instead. That initializes a Kotlin `lazy` property, s
 
 ## Open
 
-- SPELLING-F1: Jackson reads primitive arrays and `OptionalInt` without the element's deserializer, so `1.0` is refused there.
-- SPELLING-F2: `insured` is taken for the absent boolean `isInsured` whatever it holds. Skipping it would turn a misspelled boolean into false.
-  The comparison also ignored word boundaries, so `issued` filled an absent `sued`. The prefix now needs a capital or a separator after it.
+- `insured` is taken for the absent boolean `isInsured` only if it holds a spelling of a boolean, so a misspelled one is ignored, as in the release (SPELLING-F2).
+  The prefix needs a capital or a separator after it, since `issued` once filled an absent `sued`.
 - A class whose constructor converts or reorders its arguments, and which also has an initializer, cannot omit that property.
 - Not tried: stored dead letters and emits across the upgrade, and data of formats 1 and 2.

@@ -132,6 +132,9 @@ final class Mappers {
             type, override -> override.setFormat(JsonFormat.Value.forLeniency(false)));
       }
     }
+    if (options.contains(Option.SPELLINGS)) {
+      builder.addModule(ScalarSpellings.createOptionalModule());
+    }
     if (usage == Usage.OUTPUT) {
       builder.addModule(new SimpleModule("subtypes").setSerializerModifier(new UntypedSubtypes()));
     }

@@ -30,10 +30,12 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  */
 public final class NameSpellings extends ValueDeserializerModifier {
   /**
+   * @param booleanVariants by property, its normalized name with the prefix "is" added or removed
    * @param rootName that of the one property which may wrap the object
    */
   private record Names(
       Map<String, Set<String>> propertiesBySpelling,
+      Map<String, String> booleanVariants,
       Set<String> ignoredNames,
       @Nullable String rootName) {}
 
@@ -55,6 +57,14 @@ public final class NameSpellings extends ValueDeserializerModifier {
     this.renamesProperties = renamesProperties;
   }
 
+  /**
+   * Returns whether the unknown {@code name} might be renamed, once {@code type} has a
+   * deserializer.
+   */
+  public static boolean isPossibleSpelling(Class<?> type, String name) {
+    return KNOWN_NAMES.get(type).contains(normalizeName(name));
+  }
+
   /** Returns a handler that runs {@code listener} if it skips a name that might be renamed. */
   public static DeserializationProblemHandler createDetector(Runnable listener) {
     return new DeserializationProblemHandler() {
@@ -65,7 +75,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
           ValueDeserializer<?> deserializer,
           Object beanOrClass,
           String name) {
-        if (KNOWN_NAMES.get(deserializer.handledType()).contains(normalizeName(name))) {
+        if (isPossibleSpelling(deserializer.handledType(), name)) {
           listener.run();
         }
         return false;
@@ -104,6 +114,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
       return deserializer;
     }
     Map<String, Set<String>> propertiesBySpelling = new HashMap<>();
+    Map<String, String> booleanVariants = new HashMap<>();
     for (BeanPropertyDefinition property : description.get().findProperties()) {
       Set<String> spellings = new HashSet<>(Set.of(property.getName()));
       // Earlier releases ignored other libraries' names, and wrote that of the field.
@@ -117,10 +128,16 @@ public final class NameSpellings extends ValueDeserializerModifier {
       }
       if (property.getRawPrimaryType() == boolean.class
           || property.getRawPrimaryType() == Boolean.class) {
-        spellings.add(
+        String variant =
             property.getName().matches("is[\\p{Lu}_].*")
                 ? property.getName().replaceFirst("is_?", "")
-                : "is" + property.getName());
+                : "is" + property.getName();
+        if (spellings.stream()
+            .map(NameSpellings::normalizeName)
+            .noneMatch(normalizeName(variant)::equals)) {
+          spellings.add(variant);
+          booleanVariants.put(property.getName(), normalizeName(variant));
+        }
       }
       // Earlier releases wrote the mangled name of a Kotlin getter.
       for (AnnotatedMethod method : description.getClassInfo().memberMethods()) {
@@ -149,6 +166,7 @@ public final class NameSpellings extends ValueDeserializerModifier {
             deserializer,
             new Names(
                 propertiesBySpelling,
+                booleanVariants,
                 description.get().getIgnoredPropertyNames(),
                 root == null ? null : root.value()))
         : deserializer;
@@ -225,6 +243,11 @@ public final class NameSpellings extends ValueDeserializerModifier {
       for (String name : unknownNames) {
         for (String target : propertiesBySpelling.getOrDefault(normalizeName(name), Set.of())) {
           if (!absentNames.contains(target) || isAnotherWord(name, target)) {
+            continue;
+          }
+          // Next to isInsured, "insured" may as well name a person or an amount.
+          if (normalizeName(name).equals(names.booleanVariants.get(target))
+              && !ScalarSpellings.isBoolean(object.getValue(name, context))) {
             continue;
           }
           String earlierName = namesByTarget.putIfAbsent(target, name);

@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -24,12 +26,18 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalIntDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalLongDeserializer;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.ArrayType;
+import tools.jackson.databind.type.ReferenceType;
 import tools.jackson.databind.util.TokenBuffer;
 
 /** Reads a scalar that Jackson rejects, if it has only one possible meaning. */
@@ -139,6 +147,38 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
         });
   }
 
+  @Override
+  public ValueDeserializer<?> modifyArrayDeserializer(
+      DeserializationConfig config,
+      ArrayType type,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    Class<?> elementType = type.getContentType().getRawClass();
+    return elementType == boolean.class
+            || (elementType.isPrimitive() && INTEGER_TYPES.contains(elementType))
+        ? new ArrayDeserializer(deserializer)
+        : deserializer;
+  }
+
+  /** Jackson passes these deserializers to a modifier only if a module has registered them. */
+  public static SimpleModule createOptionalModule() {
+    return new SimpleModule("optionals")
+        .addDeserializer(OptionalInt.class, new OptionalIntDeserializer())
+        .addDeserializer(OptionalLong.class, new OptionalLongDeserializer());
+  }
+
+  @Override
+  public ValueDeserializer<?> modifyReferenceDeserializer(
+      DeserializationConfig config,
+      ReferenceType type,
+      BeanDescription.Supplier description,
+      ValueDeserializer<?> deserializer) {
+    return type.hasRawClass(OptionalInt.class) || type.hasRawClass(OptionalLong.class)
+        ? new Deserializer(
+            deserializer, (parser, context) -> readInteger(parser, context, deserializer))
+        : deserializer;
+  }
+
   /** Reads an enum's map key like its value. */
   @Override
   public KeyDeserializer modifyKeyDeserializer(
@@ -174,6 +214,11 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
     return deserializer.deserialize(integer.asParserOnFirstToken(context), context);
   }
 
+  /** Returns whether {@code value} is a spelling of true or false. */
+  static boolean isBoolean(JsonNode value) {
+    return value.isValueNode() && readBoolean(value.asString()) != null;
+  }
+
   private static @Nullable Boolean readBoolean(String text) {
     String normalized = text.strip().toLowerCase(Locale.ROOT);
     if (TRUE_TEXTS.contains(normalized)) {
@@ -198,6 +243,37 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
       return boxing.invoke(null, context.readValue(parser, boxing.getParameterTypes()[0]));
     } catch (ReflectiveOperationException rejection) {
       return null;
+    }
+  }
+
+  /** Jackson reads a primitive array without the deserializer of its elements. */
+  private static final class ArrayDeserializer extends DelegatingDeserializer {
+    ArrayDeserializer(ValueDeserializer<?> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new ArrayDeserializer(delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      if (!parser.hasToken(JsonToken.START_ARRAY)) {
+        return super.deserialize(parser, context);
+      }
+      TokenBuffer elements = context.bufferForInputBuffering(parser);
+      elements.writeStartArray();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        Object element = context.readValue(parser, handledType().getComponentType());
+        if (element instanceof Boolean flag) {
+          elements.writeBoolean(flag);
+        } else {
+          elements.writeNumber(((Number) element).longValue());
+        }
+      }
+      elements.writeEndArray();
+      return super.deserialize(elements.asParserOnFirstToken(context), context);
     }
   }
 

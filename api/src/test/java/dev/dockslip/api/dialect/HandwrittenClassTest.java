@@ -9,16 +9,17 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dockslip.api.Codec;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.DatabindException;
+import tools.jackson.core.JacksonException;
 
 /** An event of an ordinary Java class keeps its data and its defaults, or is undecodable. */
 class HandwrittenClassTest {
@@ -210,16 +211,49 @@ class HandwrittenClassTest {
         .isEqualTo(UUID.fromString("550e8400-e29b-41d4-a716-446655440000"));
   }
 
+  record Counts(long[] totals, boolean[] flags, byte[] levels, OptionalInt min, OptionalLong max) {}
+
   @Test
-  @ExpectedFailure(bugs = "SPELLING-F1", type = DatabindException.class, message = "Floating")
-  void elementOfAPrimitiveArrayMayHaveAnotherSpelling() {
-    assertThat(decodeJson(Reading.class, "{'counts':[1.0]}").counts()).containsExactly(1);
+  void primitiveArrayElementsAndOptionalsMayHaveOtherSpellings() {
+    assertThat(decodeJson(Reading.class, "{'counts':[1.0,2]}").counts()).containsExactly(1, 2);
+    Counts counts =
+        decodeJson(
+            Counts.class,
+            "{'totals':[1e3,'+2.00'],'flags':['yes',0],'levels':[-3.0],'min':4.0,'max':5e1}");
+
+    assertThat(counts.totals()).containsExactly(1000, 2);
+    assertThat(counts.flags()).containsExactly(true, false);
+    assertThat(counts.levels()).containsExactly(-3);
+    assertThat(counts.min()).hasValue(4);
+    assertThat(counts.max()).hasValue(50);
   }
 
   @Test
-  @ExpectedFailure(bugs = "SPELLING-F2", type = DatabindException.class, message = "Boolean")
-  void objectIsNoSpellingOfAnAbsentBoolean() {
-    assertThat(decodeJson(Reading.class, "{'insured':{'by':'x'}}").isInsured()).isNull();
+  void primitiveArrayElementsAndOptionalsRejectInexactValues() {
+    for (String json :
+        List.of(
+            "{'totals':[1.5]}",
+            "{'totals':[1.0,null]}",
+            "{'totals':[[1]]}",
+            "{'totals':[1.0",
+            "{'flags':[2]}",
+            "{'levels':[200.0]}",
+            "{'min':4.5}",
+            "{'min':3e9}")) {
+      assertThatThrownBy(() -> decodeJson(Counts.class, json), json)
+          .isInstanceOf(JacksonException.class);
+    }
+  }
+
+  @Test
+  void nameWithoutThePrefixIsASpellingOnlyIfItHoldsABoolean() {
+    for (String value : List.of("{'by':'x'}", "['x']", "'Acme'", "5000", "null")) {
+      assertThat(decodeJson(Reading.class, "{'insured':" + value + "}").isInsured()).isNull();
+    }
+    assertThat(decodeJson(Reading.class, "{'insured':'yes'}").isInsured()).isTrue();
+    assertThat(decodeJson(Reading.class, "{'insured':false}").isInsured()).isFalse();
+    assertThatThrownBy(() -> decodeJson(Reading.class, "{'is_insured':'Acme'}"))
+        .isInstanceOf(JacksonException.class);
   }
 
   record Claim(Boolean sued) {}
