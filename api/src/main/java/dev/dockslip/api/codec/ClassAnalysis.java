@@ -14,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.api.dialect.AbsentProperties;
+import dev.dockslip.api.dialect.ForeignAnnotations;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -36,11 +37,13 @@ import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.PropertyWriter;
 import tools.jackson.databind.ser.bean.BeanSerializerBase;
+import tools.jackson.databind.ser.jdk.EnumSerializer;
 
 /**
  * Checks that Jackson's serializer writes each field of a class or record, and that its
@@ -84,6 +87,45 @@ final class ClassAnalysis {
     } catch (JacksonException | IllegalArgumentException unsupportedClass) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * Like {@link #findShape}, if the shape also describes how any other JSON is read and all that is
+   * written: the class has no derived or write-only property, no constants and no declared
+   * defaults.
+   */
+  Optional<ClassShape> findPlainShape(JavaType declared, Class<?> runtimeClass) {
+    return findShape(declared, runtimeClass)
+        .filter(
+            shape -> {
+              JavaType type = writing.constructSpecializedType(declared, runtimeClass);
+              int propertyCount = shape.properties().size();
+              return reading.findContextualValueDeserializer(type, null)
+                      instanceof BeanDeserializer deserializer
+                  && deserializer.getPropertyCount() == propertyCount
+                  && writing.findValueSerializer(type) instanceof BeanSerializerBase serializer
+                  && serializer.propertyCount() == propertyCount
+                  && shape.properties().stream()
+                      .map(ClassShape.Property::field)
+                      .noneMatch(ForeignAnnotations::hasPropertyAnnotation);
+            });
+  }
+
+  boolean hasPlainEnumSerializer(Class<?> type) {
+    return EnumSerializer.class.isInstance(writing.findValueSerializer(type))
+        && hasPlainAnnotations(writing.introspectClassAnnotations(type));
+  }
+
+  /** Returns the classes that a type id in the JSON of {@code declared} is known to name. */
+  List<Class<?>> listSubtypes(JavaType declared) {
+    return reading
+        .getConfig()
+        .getSubtypeResolver()
+        .collectAndResolveSubtypesByClass(
+            reading.getConfig(), reading.introspectClassAnnotations(declared))
+        .stream()
+        .<Class<?>>map(NamedType::getType)
+        .toList();
   }
 
   /** Returns whether an instance of {@code runtimeClass} decodes to that class. */
@@ -164,7 +206,7 @@ final class ClassAnalysis {
           && hasPlainAnnotations(property.getMember())
           && hasPlainAnnotations(target.getMember())) {
         unwritten.remove(field);
-        properties.add(describeProperty(field, (BeanPropertyWriter) property, blank));
+        properties.add(describeProperty(field, (BeanPropertyWriter) property, target, blank));
       } else if (target != null || usage == Usage.STATE) {
         // Otherwise the property is derived, and reading ignores it.
         return Optional.empty();
@@ -177,13 +219,16 @@ final class ClassAnalysis {
 
   /** An omitted null fails if it is required, or decodes to the field's value in {@code blank}. */
   private static ClassShape.Property describeProperty(
-      Field field, BeanPropertyWriter property, @Nullable Object blank) {
+      Field field,
+      BeanPropertyWriter property,
+      SettableBeanProperty target,
+      @Nullable Object blank) {
     field.setAccessible(true);
     boolean omitsNull = property.willSuppressNulls() && !field.getType().isPrimitive();
     boolean needsNull =
         property.isRequired() || (blank != null && Classes.readField(field, blank) != null);
     return new ClassShape.Property(
-        property.getName(), field, property.getType(), omitsNull, omitsNull && needsNull);
+        property.getName(), field, property.getType(), target, omitsNull, omitsNull && needsNull);
   }
 
   /** Returns whether a property other than the one of that name reads {@code name}. */

@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.function.Supplier;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.deser.SettableBeanProperty;
 
 /**
  * How Jackson maps a class whose fields it copies unchanged.
@@ -15,7 +16,14 @@ record ClassShape(Class<?> type, List<Property> properties, Supplier<Object> fac
   /**
    * A field and its JSON property.
    *
+   * @param target what Jackson reads it with
    * @param losesNull whether null is omitted, and then rejected or replaced by an initial value
    */
-  record Property(String name, Field field, JavaType type, boolean omitsNull, boolean losesNull) {}
+  record Property(
+      String name,
+      Field field,
+      JavaType type,
+      SettableBeanProperty target,
+      boolean omitsNull,
+      boolean losesNull) {}
 }

@@ -41,6 +41,7 @@ public final class JsonCodec<T> implements Codec<T> {
   private final ObjectWriter writer;
   private final Proof proof;
   private volatile @Nullable PackedCodec<T> packedCodec;
+  private volatile @Nullable DirectJson directJson;
 
   private JsonCodec(Class<T> type, Usage usage) {
     if (type == Void.class) {
@@ -101,7 +102,10 @@ public final class JsonCodec<T> implements Codec<T> {
     Traversal traversal = new Traversal();
     boolean isProven =
         proof.covers(requireNonNull(value, "value"), traversal) && !traversal.needsRoundTrip();
-    byte[] bytes = writeValue(writer, value);
+    byte[] bytes = isProven && !isForState() ? getDirectJson().tryEncode(value) : null;
+    if (bytes == null) {
+      bytes = writeValue(writer, value);
+    }
     if (!isProven) {
       try {
         checkRoundTrip(value, bytes, getterCounts);
@@ -194,9 +198,11 @@ public final class JsonCodec<T> implements Codec<T> {
   @Override
   public T decode(byte[] bytes) {
     CodecScope scope = CodecScope.getCurrent();
-    return scope.isLegacy()
-        ? reading.decodeLegacy(bytes, scope)
-        : reading.decodeBytes(bytes, scope);
+    if (scope.isLegacy()) {
+      return reading.decodeLegacy(bytes, scope);
+    }
+    Object value = isForState() ? null : getDirectJson().tryDecode(bytes);
+    return value == null ? reading.decodeBytes(bytes, scope) : type.cast(value);
   }
 
   @SuppressWarnings("unchecked") // The reader is that of T.
@@ -232,6 +238,16 @@ public final class JsonCodec<T> implements Codec<T> {
       packedCodec = codec;
     }
     return codec;
+  }
+
+  /** Created at first use, like {@link #getPackedCodec}. */
+  private DirectJson getDirectJson() {
+    DirectJson direct = directJson;
+    if (direct == null) {
+      direct = new DirectJson(type);
+      directJson = direct;
+    }
+    return direct;
   }
 
   private byte[] writeValue(ObjectWriter valueWriter, T value) {

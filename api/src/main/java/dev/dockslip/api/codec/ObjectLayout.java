@@ -1,7 +1,6 @@
 package dev.dockslip.api.codec;
 
 import static java.lang.invoke.MethodHandles.filterArguments;
-import static java.lang.invoke.MethodHandles.foldArguments;
 import static java.lang.invoke.MethodHandles.permuteArguments;
 import static java.lang.invoke.MethodType.methodType;
 
@@ -71,7 +70,7 @@ final class ObjectLayout implements Layout {
             filterArguments(findWriter(field.getType(), layout), 1, LOOKUP.unreflectGetter(field)));
         valueReaders.add(findReader(field.getType(), layout));
       }
-      encoder = composeSequence(fieldWriters, FIELD_WRITER);
+      encoder = Handles.composeSequence(fieldWriters, FIELD_WRITER);
       decoder =
           (shape.type().isRecord()
                   ? composeRecordReader(shape.type(), fields, valueReaders)
@@ -100,7 +99,7 @@ final class ObjectLayout implements Layout {
     try {
       encoder.invokeExact(writer, value);
     } catch (Throwable throwable) {
-      throw toUnchecked(throwable);
+      throw Handles.toUnchecked(throwable);
     }
   }
 
@@ -110,7 +109,7 @@ final class ObjectLayout implements Layout {
       Object value = (Object) decoder.invokeExact(reader);
       return mayHaveConstants ? Constants.restoreConstant(value) : value;
     } catch (Throwable throwable) {
-      throw toUnchecked(throwable);
+      throw Handles.toUnchecked(throwable);
     }
   }
 
@@ -166,30 +165,7 @@ final class ObjectLayout implements Layout {
       assignments.add(
           filterArguments(LOOKUP.unreflectSetter(fields.get(index)), 1, valueReaders.get(index)));
     }
-    MethodHandle result =
-        MethodHandles.dropArguments(MethodHandles.identity(Object.class), 1, PackedReader.class);
-    return foldArguments(
-        foldArguments(result, composeSequence(assignments, FIELD_READER)),
-        LOOKUP.findVirtual(Supplier.class, "get", methodType(Object.class)).bindTo(factory));
-  }
-
-  /** Runs {@code steps} in order. A balanced tree stays within the compiler's inlining depth. */
-  private static MethodHandle composeSequence(List<MethodHandle> steps, MethodType type) {
-    if (steps.size() < 2) {
-      return steps.isEmpty() ? MethodHandles.empty(type) : steps.get(0).asType(type);
-    }
-    int middle = steps.size() / 2;
-    return foldArguments(
-        composeSequence(steps.subList(middle, steps.size()), type),
-        composeSequence(steps.subList(0, middle), type));
-  }
-
-  private static RuntimeException toUnchecked(Throwable throwable) {
-    if (throwable instanceof Error error) {
-      throw error;
-    }
-    return throwable instanceof RuntimeException unchecked
-        ? unchecked
-        : new IllegalStateException(throwable);
+    return Handles.composeInitialization(
+        factory, Handles.composeSequence(assignments, FIELD_READER));
   }
 }

@@ -105,6 +105,10 @@ final class PackedReader {
     return true;
   }
 
+  int getOffset() {
+    return offset;
+  }
+
   void checkEnd() {
     if (offset != bytes.length) {
       throw new IllegalArgumentException(

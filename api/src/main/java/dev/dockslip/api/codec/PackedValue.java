@@ -61,6 +61,20 @@ record PackedValue(int version, TokenBuffer tokens) {
     return readVersion(reader) > 0 && reader.readKind() != Kind.JSON;
   }
 
+  /** Returns the offset at which the schema ends, or 0 unless {@code bytes} start with one. */
+  static int measureSchema(byte[] bytes) {
+    PackedReader reader = new PackedReader(bytes);
+    try {
+      if (readVersion(reader) < 1) {
+        return 0;
+      }
+      PackedSchema.readSchema(reader, 0);
+      return reader.getOffset();
+    } catch (RuntimeException malformed) {
+      return 0;
+    }
+  }
+
   static boolean hasMagic(byte[] bytes) {
     return new PackedReader(bytes).skipRaw(MAGIC);
   }

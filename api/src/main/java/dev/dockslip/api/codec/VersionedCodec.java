@@ -52,6 +52,14 @@ public final class VersionedCodec<T> implements Codec<T> {
         : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
   }
 
+  /**
+   * Returns the length of the start that {@code stored} shares with the other packed values of its
+   * class and version, or 0 if it is not packed.
+   */
+  public static int measureSchema(byte[] stored) {
+    return PackedValue.measureSchema(stored);
+  }
+
   /** Returns whether the value {@code stored} has an earlier version than this codec. */
   public boolean needsMigration(byte[] stored) {
     PackedValue packed = PackedValue.parseBytes(stored);

@@ -140,6 +140,12 @@ public final class ForeignAnnotations {
     return values.isEmpty() ? null : createAnnotation(type, values);
   }
 
+  /** Returns whether the Kotlin property of {@code field} has an annotation that affects JSON. */
+  public static boolean hasPropertyAnnotation(Field field) {
+    return PrimaryConstructor.streamPropertyAnnotations(field)
+        .anyMatch(ForeignAnnotations::affectsJson);
+  }
+
   /** Returns whether {@code annotation} belongs to Jackson or to another JSON library. */
   static boolean affectsJson(Annotation annotation) {
     return getName(annotation).matches("(tools|com\\.fasterxml)\\.jackson\\..*")

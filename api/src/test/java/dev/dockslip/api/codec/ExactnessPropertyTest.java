@@ -42,6 +42,7 @@ class ExactnessPropertyTest {
 
   @TempDir Path directory;
   private int refusalCount;
+  private final DirectJsonComparison directJson = new DirectJsonComparison(new Random(SEED));
 
   @Test
   void valueComesBackTheSameOrIsRefusedWithItsPath() throws Exception {
@@ -57,12 +58,16 @@ class ExactnessPropertyTest {
       }
     }
     assertThat(refusalCount).isPositive();
+    assertThat(directJson.encodedCount).isPositive();
+    assertThat(directJson.decodedCount).isGreaterThan(directJson.encodedCount);
   }
 
   private <T> void checkType(Class<T> type, boolean isSupported, Random random) throws Exception {
+    DirectJson direct = new DirectJson(type);
     for (int count = 0; count < VALUES_PER_TYPE; count++) {
       T value = type.cast(type.getMethod("create", Random.class).invoke(null, random));
       checkValue(Codec.json(type), value, isSupported, /* keepsOrder= */ false);
+      directJson.compareValue(type, direct, value, /* mutationCount= */ 5);
       checkValue(Codec.strictJson(type), value, isSupported, /* keepsOrder= */ true);
       for (Codec<T> stored : createStoredCodecs(type, isSupported)) {
         checkValue(stored, value, isSupported, /* keepsOrder= */ true);
@@ -110,7 +115,7 @@ class ExactnessPropertyTest {
    *
    * @param orders receives the iteration order of each set or map that has one
    */
-  private static String describeValue(Object value, List<String> orders) {
+  static String describeValue(Object value, List<String> orders) {
     if (value == null) {
       return "null";
     } else if (value instanceof Map<?, ?> map) {
