@@ -55,8 +55,7 @@ classes. Types without a layout, and values that `TypeAnalysis` cannot vouch for
   `codec().encode` still returns JSON, and any other codec that meets packed state is given the JSON.
 - Fory remains two to three times as fast on most shapes. About two thirds of our time is the write, which includes the exactness check.
 
-The schema is still half of the shipment's 242 bytes. A table of schemas per partition would replace them with an id, but
-journal reads, replay and partition splits would all have to carry that table. It was not built.
+The schema is half of the shipment's 242 bytes. In a main row, [a table per partition](row-dictionary.md) replaces it with an id.
 
 ## JSON of events and emits
 

@@ -17,7 +17,7 @@ made it fewer.
 | Map the segments | Not built. The pages count as resident memory, and a page fault delays safepoints |
 | Move each changed row to the end of a log, as FASTER does | Not built. Checkpoints read sequentially, but every interval turns half of the rows into garbage |
 | Free lists by size | Not built. No copying, but the memory stays with sizes that are no longer used |
-| **One table, changed in place, with CLOCK eviction** | Chosen, together with [smaller rows](row-dictionary.md) |
+| **One table, changed in place, with CLOCK eviction** | Chosen, together with [smaller rows](../row-dictionary.md) |
 
 ## Design
 

@@ -63,6 +63,10 @@ public final class ByteReader {
   }
 
   public long readVarint() {
+    return offset < limit && buffer[offset] >= 0 ? buffer[offset++] : readMultiByteVarint();
+  }
+
+  private long readMultiByteVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int group = readByte();
@@ -103,7 +107,18 @@ public final class ByteReader {
 
   public String readString() {
     int length = readVarintAsInt();
-    return new String(buffer, skip(length), length, UTF_8);
+    return length == 0 ? "" : new String(buffer, skip(length), length, UTF_8);
+  }
+
+  /** Consumes what {@link #readBytes} would, if that equals {@code expected}. */
+  public boolean skipBytesIfEqual(byte[] expected) {
+    int fieldOffset = offset;
+    int start = skip(readVarintAsInt());
+    if (Arrays.equals(buffer, start, offset, expected, 0, expected.length)) {
+      return true;
+    }
+    offset = fieldOffset;
+    return false;
   }
 
   /** Reads a mutable list. {@code elementReader} must consume at least one byte per element. */

@@ -84,8 +84,28 @@ public final class ByteWriter {
     return value == null ? writeBoolean(false) : writeBoolean(true).writeBytes(value);
   }
 
+  @SuppressWarnings("deprecation") // This getBytes copies the low bytes, and allocates nothing.
   public ByteWriter writeString(String value) {
-    return writeBytes(value.getBytes(UTF_8));
+    if (!isShortAscii(value)) {
+      return writeBytes(value.getBytes(UTF_8));
+    }
+    int length = value.length();
+    ensureCapacity(1 + length);
+    buffer[size] = (byte) length;
+    value.getBytes(0, length, buffer, size + 1);
+    size += 1 + length;
+    return this;
+  }
+
+  /** Returns the size of {@link #writeString}. */
+  public static int measureString(String value) {
+    int length = isShortAscii(value) ? value.length() : value.getBytes(UTF_8).length;
+    return measureVarint(length) + length;
+  }
+
+  /** Returns the size of {@link #writeVarint}. */
+  public static int measureVarint(long value) {
+    return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
   }
 
   /** Writes the element count, then each element through {@code elementWriter}. */
@@ -130,6 +150,14 @@ public final class ByteWriter {
     }
     size = 0;
     return this;
+  }
+
+  private static boolean isShortAscii(String value) {
+    int usedBits = value.length();
+    for (int index = 0; index < value.length() && usedBits < 0x80; index++) {
+      usedBits |= value.charAt(index);
+    }
+    return usedBits < 0x80;
   }
 
   private void ensureCapacity(int additionalBytes) {

@@ -4,6 +4,7 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.key.RowDictionary;
 import dev.dockslip.engine.timer.TimeIndex;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
@@ -46,7 +47,8 @@ public final class BlockedTimerBackfill {
         (key, _) -> rowKeys.add(key) && rowKeys.size() < pageSize);
     for (byte[] rowKey : rowKeys) {
       KeyId keyId = KeyId.readFrom(Table.readFields(rowKey));
-      KeyRow row = new KeyRow(keyId, journal.get(keyId.getRowKey()), journal);
+      // Due times need no dictionary.
+      KeyRow row = new KeyRow(keyId, journal.get(keyId.getRowKey()), journal, RowDictionary.EMPTY);
       blockedTimers.addIfAbsent(
           row.getBlockedDueTime(), keyId.writeTo(new ByteWriter()).toByteArray());
       nextKey = Arrays.copyOf(rowKey, rowKey.length + 1);

@@ -2,11 +2,14 @@ package dev.dockslip.engine.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.Delta;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.key.RowDictionary;
+import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,10 +31,14 @@ final class KeyHistory {
   /** By row key. An empty optional is a row that a later record replaced without a patch. */
   private final SortedMap<byte[], Optional<byte[]>> valueRows;
 
+  private RowDictionary dictionary;
+
+  /** As the main row holds it, which is what the deltas apply to. */
   private byte[] inlineData;
 
   KeyHistory(KeyRow row) {
     keyId = row.id;
+    dictionary = row.data.getDictionary();
     inlineData = row.data.encodeInlinePart();
     valueRows = new TreeMap<>(Arrays::compareUnsigned);
     for (byte[] key : row.data.listValueRowKeys()) {
@@ -41,6 +48,7 @@ final class KeyHistory {
 
   KeyHistory(KeyHistory other) {
     keyId = other.keyId;
+    dictionary = other.dictionary;
     inlineData = other.inlineData;
     valueRows = new TreeMap<>(other.valueRows);
   }
@@ -66,11 +74,16 @@ final class KeyHistory {
     List<RowChange> changes = new ArrayList<>();
     record.valueRows().forEach(write -> changes.add(undoWrite(write)));
     changes.addAll(record.orderedChanges());
-    return record.toStoredRecord(dataAfter, listSmallValues(), changes);
+    return record.toStoredRecord(
+        new KeyData(keyId, RowReader.EMPTY, dictionary, new ByteReader(dataAfter))
+            .encodeWithoutDictionary(),
+        listSmallValues(),
+        changes);
   }
 
   /** Moves to after {@code record}, and returns it with whole values. */
-  StoredRecord redo(LoggedRecord record) {
+  StoredRecord redo(LoggedRecord record, RowDictionary laterDictionary) {
+    dictionary = laterDictionary;
     inlineData =
         record.mainRow().isPatch()
             ? Delta.redo(record.mainRow().bytes(), inlineData)
@@ -86,7 +99,7 @@ final class KeyHistory {
 
   /** A row is logged whole only if no patch precedes it: it is new, or of format 1. */
   private byte[] extractInlineData(LoggedRecord.Write wholeRow) {
-    return new KeyRow(keyId, wholeRow.bytes(), RowReader.EMPTY).data.encodeInlinePart();
+    return new KeyRow(keyId, wholeRow.bytes(), RowReader.EMPTY, dictionary).data.encodeInlinePart();
   }
 
   private RowChange undoWrite(LoggedRecord.Write write) {

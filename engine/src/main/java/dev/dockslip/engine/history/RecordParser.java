@@ -7,6 +7,7 @@ import dev.dockslip.engine.call.StoredCall;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.InvocationRecorder;
+import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
 import dev.dockslip.engine.journal.KeyId;
@@ -79,7 +80,7 @@ public final class RecordParser {
   List<StoredRecord> parseDeletions(byte[] command, long estimatedIndex) {
     List<StoredRecord> deletions = new ArrayList<>();
     Map<Long, Effects> effectsByInvocationId = new HashMap<>();
-    byte[] emptyData = new KeyRow(keyId, null, RowReader.EMPTY).data.encodeInlinePart();
+    byte[] emptyData = new KeyData(keyId, RowReader.EMPTY).encodeInlinePart();
     for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
       if (cursor.isRecordStart() && cursor.hasValuePrefix(descriptionPrefix)) {
         ByteReader description = cursor.readValue();

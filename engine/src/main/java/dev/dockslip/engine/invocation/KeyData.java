@@ -1,11 +1,14 @@
 package dev.dockslip.engine.invocation;
 
+import static dev.dockslip.engine.key.RowDictionary.NO_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.invocation.InlineValues.Location;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.key.RowDictionary;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
@@ -41,35 +44,22 @@ public final class KeyData {
     TIMER_BY_DUE_TIME
   }
 
-  /** Where a value state is. The ordinal is stored. */
-  private enum Location {
-    /** A row of {@link Kind#LARGE_VALUE}, until the value is set again. */
-    ORDERED_ROW,
-    INLINE,
-    POINT_ROW
-  }
+  /** The flags with which the inline part starts. Up to format 3, there is only the first. */
+  private static final int HAS_OWN_ROWS = 1;
 
-  private static final Location[] LOCATIONS = Location.values();
+  private static final int HAS_SECTIONS = 1 << 1;
+  private static final int HAS_OVERFLOW_TIMER = 1 << 2;
 
-  /** A value state. Its {@code bytes} are null unless it is inline. */
-  private record Value(String name, Location location, byte @Nullable [] bytes) {
-    static Value readFrom(ByteReader reader) {
-      String name = reader.readString();
-      Location location = reader.readEnum(LOCATIONS);
-      return new Value(name, location, location == Location.INLINE ? reader.readBytes() : null);
-    }
+  /** Bounds what one invocation adds to the dictionary. */
+  private static final int MAX_LITERAL_COUNT = 32;
 
-    void writeTo(ByteWriter writer) {
-      writer.writeString(name).writeEnum(location);
-      if (bytes != null) {
-        writer.writeBytes(bytes);
-      }
-    }
-  }
+  /** What was written in full, because the dictionary lacked it. */
+  public record Literals(List<String> names, List<byte[]> values) {}
 
   private final KeyId keyId;
   private final RowTransaction rows;
-  private final List<Value> values;
+  private RowDictionary dictionary;
+  private InlineValues values;
   private InlineTimers inlineTimers;
 
   /** The earliest timer outside the main row, without its payload. */
@@ -77,32 +67,81 @@ public final class KeyData {
 
   private boolean hasOwnRows;
 
-  /** Creates the data of a new key. */
+  /**
+   * The inline part as format 3 or earlier wrote it, until it changes. A journal read undoes only
+   * the changes within records, so a save outside one must keep these bytes.
+   */
+  private byte @Nullable [] format3Bytes;
+
+  private @Nullable Literals literals;
+
+  /** Creates the data of a new key, which refers to no dictionary. */
   public KeyData(KeyId keyId, RowReader base) {
+    this(keyId, base, RowDictionary.EMPTY);
+  }
+
+  /** Creates the data of a new key. */
+  public KeyData(KeyId keyId, RowReader base, RowDictionary dictionary) {
     this.keyId = keyId;
+    this.dictionary = dictionary;
     rows = new RowTransaction(base);
-    values = new ArrayList<>(2);
+    values = new InlineValues();
     inlineTimers = new InlineTimers();
   }
 
-  /** Reads what {@link #writeTo} wrote. */
+  /** Reads data that refers to no dictionary, such as {@link #encodeWithoutDictionary}. */
   public KeyData(KeyId keyId, RowReader base, ByteReader reader) {
+    this(keyId, base, RowDictionary.EMPTY, reader);
+  }
+
+  /** Reads what {@link #writeTo} wrote. The array of {@code reader} must not change afterwards. */
+  public KeyData(KeyId keyId, RowReader base, RowDictionary dictionary, ByteReader reader) {
     this.keyId = keyId;
+    this.dictionary = dictionary;
     rows = new RowTransaction(base);
-    hasOwnRows = reader.readBoolean();
-    firstOverflowTimer = reader.readBoolean() ? Trigger.Timer.readFields(reader) : null;
-    inlineTimers = new InlineTimers(reader);
-    values = reader.readList(Value::readFrom);
+    int startOffset = reader.getOffset();
+    int flags = reader.readByte();
+    boolean hasSections = (flags & HAS_SECTIONS) != 0;
+    hasOwnRows = (flags & HAS_OWN_ROWS) != 0;
+    boolean hasOverflowTimer =
+        hasSections ? (flags & HAS_OVERFLOW_TIMER) != 0 : reader.readBoolean();
+    firstOverflowTimer = hasOverflowTimer ? Trigger.Timer.readFields(reader) : null;
+    inlineTimers = hasSections ? new InlineTimers(reader) : new InlineTimers();
+    values = hasSections ? new InlineValues(reader) : new InlineValues();
+    if (!hasSections) {
+      readFormat3Lists(reader);
+      format3Bytes = reader.copySince(startOffset);
+    }
+  }
+
+  private void readFormat3Lists(ByteReader reader) {
+    reader.readList(Trigger.Timer::readFields).forEach(this::appendTimer);
+    for (int count = reader.readVarintAsInt(); count > 0; count--) {
+      String name = reader.readString();
+      Location location = reader.readEnum(InlineValues.LOCATIONS);
+      putValue(
+          -1,
+          name,
+          location,
+          location == Location.INLINE ? reader.readBytes() : RowWriter.EMPTY_VALUE);
+    }
   }
 
   /** Writes the inline part. {@link #getRows} has the changes to the rest. */
   public void writeTo(ByteWriter writer) {
-    writer.writeBoolean(hasOwnRows).writeBoolean(firstOverflowTimer != null);
+    if (format3Bytes != null) {
+      writer.writeRaw(format3Bytes);
+      return;
+    }
+    writer.writeByte(
+        HAS_SECTIONS
+            | (hasOwnRows ? HAS_OWN_ROWS : 0)
+            | (firstOverflowTimer != null ? HAS_OVERFLOW_TIMER : 0));
     if (firstOverflowTimer != null) {
       firstOverflowTimer.writeFields(writer);
     }
     inlineTimers.writeTo(writer);
-    writer.writeList(values, Value::writeTo);
+    values.writeTo(writer);
   }
 
   public byte[] encodeInlinePart() {
@@ -111,18 +150,56 @@ public final class KeyData {
     return writer.toByteArray();
   }
 
+  /** Like {@link #encodeInlinePart}, with every name and schema in full. */
+  public byte[] encodeWithoutDictionary() {
+    KeyData copy = new KeyData(keyId, RowReader.EMPTY);
+    copy.hasOwnRows = hasOwnRows;
+    copy.firstOverflowTimer = firstOverflowTimer;
+    listInlineTimers().forEach(copy::appendTimer);
+    for (String name : getValueNames()) {
+      int offset = findValue(name);
+      Location location = values.getLocation(offset);
+      copy.putValue(
+          -1,
+          name,
+          location,
+          location == Location.INLINE
+              ? values.copyValue(offset, dictionary)
+              : RowWriter.EMPTY_VALUE);
+    }
+    return copy.encodeInlinePart();
+  }
+
+  public RowDictionary getDictionary() {
+    return dictionary;
+  }
+
+  /** Makes later writes use {@code extended}, which is a later state of the dictionary. */
+  public void setDictionary(RowDictionary extended) {
+    dictionary = extended;
+  }
+
+  /**
+   * Returns and forgets the first few literals that have been written, or null if there are none.
+   */
+  public @Nullable Literals takeLiterals() {
+    Literals taken = literals;
+    literals = null;
+    return taken;
+  }
+
   /** Returns an action that undoes all changes from now on. */
   Runnable createRollback() {
     byte[] inlinePart = encodeInlinePart();
     RowTransaction savedRows = new RowTransaction(RowReader.EMPTY);
     rows.applyTo(savedRows);
     return () -> {
-      KeyData saved = new KeyData(keyId, RowReader.EMPTY, new ByteReader(inlinePart));
+      KeyData saved = new KeyData(keyId, RowReader.EMPTY, dictionary, new ByteReader(inlinePart));
       hasOwnRows = saved.hasOwnRows;
       firstOverflowTimer = saved.firstOverflowTimer;
       inlineTimers = saved.inlineTimers;
-      values.clear();
-      values.addAll(saved.values);
+      values = saved.values;
+      format3Bytes = saved.format3Bytes;
       rows.clear();
       savedRows.applyTo(rows);
     };
@@ -146,36 +223,41 @@ public final class KeyData {
       rows.deletePrefix(Table.KEY_DATA.startKey(keyId).toByteArray());
     }
     listValueRowKeys().forEach(rows::delete);
-    values.clear();
-    inlineTimers.clear();
+    values = new InlineValues();
+    inlineTimers = new InlineTimers();
     firstOverflowTimer = null;
     hasOwnRows = false;
+    format3Bytes = null;
   }
 
   public List<String> getValueNames() {
-    return values.stream().map(Value::name).toList();
+    return values.listNames(dictionary);
   }
 
   /** Returns the keys of the point rows that hold single values. */
   public List<byte[]> listValueRowKeys() {
-    return values.stream()
-        .filter(value -> value.location() == Location.POINT_ROW)
-        .map(this::createRowKey)
+    return getValueNames().stream()
+        .filter(name -> values.getLocation(findValue(name)) == Location.POINT_ROW)
+        .map(keyId::createValueRowKey)
         .toList();
   }
 
   public byte @Nullable [] getValue(String name) {
-    int index = findValueIndex(name);
-    if (index < 0) {
+    int offset = findValue(name);
+    if (offset < 0) {
       return null;
     }
-    byte[] bytes = values.get(index).bytes();
-    return bytes != null ? bytes : rows.get(createRowKey(values.get(index)));
+    Location location = values.getLocation(offset);
+    return location == Location.INLINE
+        ? values.copyValue(offset, dictionary)
+        : rows.get(createRowKey(name, location));
   }
 
   void setValue(String name, byte[] bytes) {
-    int index = findValueIndex(name);
-    if (index < 0 && values.size() == Limits.MAX_VALUE_STATE_COUNT) {
+    int offset = findValue(name);
+    if (offset >= 0) {
+      deleteRow(name, values.getLocation(offset));
+    } else if (values.getCount() == Limits.MAX_VALUE_STATE_COUNT) {
       throw new IllegalArgumentException(
           "state '"
               + name
@@ -183,24 +265,20 @@ public final class KeyData {
               + Limits.MAX_VALUE_STATE_COUNT
               + " value states per key");
     }
-    Value value =
-        bytes.length <= MAX_INLINE_VALUE_BYTES
-            ? new Value(name, Location.INLINE, bytes)
-            : new Value(name, Location.POINT_ROW, null);
-    if (index < 0) {
-      values.add(value);
-    } else {
-      deleteRow(values.set(index, value));
+    boolean isInline = bytes.length <= MAX_INLINE_VALUE_BYTES;
+    putValue(offset, name, isInline ? Location.INLINE : Location.POINT_ROW, bytes);
+    if (!isInline) {
+      rows.put(keyId.createValueRowKey(name), bytes);
     }
-    if (value.location() == Location.POINT_ROW) {
-      rows.put(createRowKey(value), bytes);
-    }
+    format3Bytes = null;
   }
 
   void removeValue(String name) {
-    int index = findValueIndex(name);
-    if (index >= 0) {
-      deleteRow(values.remove(index));
+    int offset = findValue(name);
+    if (offset >= 0) {
+      deleteRow(name, values.getLocation(offset));
+      values.remove(offset);
+      format3Bytes = null;
     }
   }
 
@@ -241,16 +319,18 @@ public final class KeyData {
   }
 
   public Trigger.@Nullable Timer getTimer(String name) {
-    int index = inlineTimers.findIndex(name);
-    return index >= 0 ? inlineTimers.get(index) : getOverflowTimer(name);
+    int index = inlineTimers.findIndex(name, dictionary.findNameId(name));
+    return index >= 0 ? inlineTimers.get(index, dictionary) : getOverflowTimer(name);
   }
 
   void setTimer(Trigger.Timer timer) {
-    int index = inlineTimers.findIndex(timer.name());
+    format3Bytes = null;
+    int nameId = findWrittenNameId(timer.name());
+    int index = inlineTimers.findIndex(timer.name(), nameId);
     if (index < 0) {
       removeOverflowTimer(timer.name());
     }
-    if (inlineTimers.tryPut(index, timer)) {
+    if (inlineTimers.tryPut(index, timer, nameId, dictionary)) {
       return;
     }
     ByteWriter value = new ByteWriter();
@@ -265,7 +345,8 @@ public final class KeyData {
   }
 
   public void removeTimer(String name) {
-    int index = inlineTimers.findIndex(name);
+    format3Bytes = null;
+    int index = inlineTimers.findIndex(name, dictionary.findNameId(name));
     if (index >= 0) {
       inlineTimers.remove(index);
     } else {
@@ -297,20 +378,29 @@ public final class KeyData {
   public Trigger.Timer getFirstTimer() {
     return firstOverflowTimer != null && firstOverflowTimer.dueTime() == getFirstDueTime()
         ? requireNonNull(getOverflowTimer(firstOverflowTimer.name()))
-        : inlineTimers.get(inlineTimers.findFirstIndex());
+        : inlineTimers.get(inlineTimers.findFirstIndex(), dictionary);
   }
 
   /** Returns the earliest {@code maxCount} timers, some without their payload. */
   public List<Trigger.Timer> listTimers(int maxCount) {
-    List<Trigger.Timer> timers = new ArrayList<>();
-    for (int index = 0; index < inlineTimers.getCount(); index++) {
-      timers.add(inlineTimers.get(index));
-    }
+    List<Trigger.Timer> timers = listInlineTimers();
     timers.addAll(scanOverflowTimers(maxCount));
     return timers.stream()
         .sorted(Comparator.comparingLong(Trigger.Timer::dueTime))
         .limit(maxCount)
         .toList();
+  }
+
+  private List<Trigger.Timer> listInlineTimers() {
+    List<Trigger.Timer> timers = new ArrayList<>();
+    for (int index = 0; index < inlineTimers.getCount(); index++) {
+      timers.add(inlineTimers.get(index, dictionary));
+    }
+    return timers;
+  }
+
+  private void appendTimer(Trigger.Timer timer) {
+    inlineTimers.insert(inlineTimers.getCount(), timer, findWrittenNameId(timer.name()));
   }
 
   private Trigger.@Nullable Timer getOverflowTimer(String name) {
@@ -338,28 +428,62 @@ public final class KeyData {
     return timers;
   }
 
-  private int findValueIndex(String name) {
-    int index = values.size() - 1;
-    while (index >= 0 && !values.get(index).name().equals(name)) {
-      index--;
-    }
-    return index;
+  private int findValue(String name) {
+    return values.findOffset(name, dictionary.findNameId(name));
   }
 
-  private void deleteRow(Value value) {
-    if (value.location() != Location.INLINE) {
-      rows.delete(createRowKey(value));
+  /** Replaces the value at {@code replacedOffset}, or appends one if that is -1. */
+  private void putValue(int replacedOffset, String name, Location location, byte[] bytes) {
+    int schemaId = NO_ID;
+    if (location == Location.INLINE) {
+      schemaId = replacedOffset < 0 ? NO_ID : values.getSchemaId(replacedOffset);
+      if (schemaId == NO_ID || !dictionary.hasSchema(bytes, schemaId)) {
+        schemaId = dictionary.findSchemaId(bytes);
+      }
+      if (schemaId == NO_ID) {
+        addLiteral(getLiterals().values(), bytes);
+      }
+    }
+    values.put(
+        replacedOffset, name, findWrittenNameId(name), location, bytes, schemaId, dictionary);
+  }
+
+  private int findWrittenNameId(String name) {
+    int nameId = dictionary.findNameId(name);
+    if (nameId == NO_ID) {
+      addLiteral(getLiterals().names(), name);
+    }
+    return nameId;
+  }
+
+  private Literals getLiterals() {
+    if (literals == null) {
+      literals = new Literals(new ArrayList<>(), new ArrayList<>());
+    }
+    return literals;
+  }
+
+  private static <T> void addLiteral(List<T> list, T literal) {
+    if (list.size() < MAX_LITERAL_COUNT) {
+      list.add(literal);
     }
   }
 
-  private byte[] createRowKey(Value value) {
-    return value.location() == Location.POINT_ROW
-        ? keyId.createValueRowKey(value.name())
-        : createNamedKey(Kind.LARGE_VALUE, value.name());
+  private void deleteRow(String name, Location location) {
+    if (location != Location.INLINE) {
+      rows.delete(createRowKey(name, location));
+    }
+  }
+
+  private byte[] createRowKey(String name, Location location) {
+    return location == Location.POINT_ROW
+        ? keyId.createValueRowKey(name)
+        : createNamedKey(Kind.LARGE_VALUE, name);
   }
 
   private void putOwnRow(byte[] key, byte[] value) {
     hasOwnRows = true;
+    format3Bytes = null;
     rows.put(key, value);
   }
 

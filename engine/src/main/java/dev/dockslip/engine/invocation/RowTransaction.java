@@ -106,6 +106,10 @@ public final class RowTransaction implements RowWriter {
     }
   }
 
+  public boolean isEmpty() {
+    return byteCount == 0;
+  }
+
   long getByteCount() {
     return byteCount;
   }
@@ -120,9 +124,11 @@ public final class RowTransaction implements RowWriter {
 
   /** Forgets the changes, once they are part of the base. */
   public void clear() {
-    changes.clear();
-    deletedPrefixes.clear();
-    byteCount = 0;
+    if (!isEmpty()) {
+      changes.clear();
+      deletedPrefixes.clear();
+      byteCount = 0;
+    }
   }
 
   /** Returns the changes in the order of {@link #applyTo}. */
@@ -143,6 +149,7 @@ public final class RowTransaction implements RowWriter {
   }
 
   private boolean isUnderDeletedPrefix(byte[] key) {
-    return deletedPrefixes.stream().anyMatch(prefix -> startsWith(key, prefix));
+    return !deletedPrefixes.isEmpty()
+        && deletedPrefixes.stream().anyMatch(prefix -> startsWith(key, prefix));
   }
 }

@@ -28,6 +28,9 @@ final class StateViews {
     public Optional<T> get() {
       guard.checkActive();
       byte[] bytes = data.getValue(state.name());
+      if (bytes != null && guard.writtenState != null) {
+        bytes = guard.writtenState.findOriginal(state.name(), bytes);
+      }
       return bytes == null
           ? Optional.empty()
           : Optional.of(decodeState(state.name(), state.codec(), bytes, guard));
@@ -36,7 +39,11 @@ final class StateViews {
     @Override
     public void set(T value) {
       guard.checkActive();
-      data.setValue(state.name(), encodeState("state value", state.codec(), value, guard));
+      byte[] stored = encodeState("state value", state.codec(), value, guard);
+      data.setValue(state.name(), stored);
+      if (guard.writtenState != null) {
+        guard.writtenState.recordValue(state.name(), stored);
+      }
     }
 
     @Override

@@ -118,8 +118,19 @@ public sealed interface Trigger {
     }
 
     void writeFields(ByteWriter writer) {
-      long mark = payload.length == 0 || isLegacy ? 0 : PAYLOAD_MARK;
-      writer.writeString(name).writeVarint(dueTime | mark).writeBytes(payload);
+      writer.writeString(name).writeVarint(getMarkedTime()).writeBytes(payload);
+    }
+
+    /** Returns the size of {@link #writeFields}. */
+    int measureFields() {
+      return ByteWriter.measureString(name)
+          + ByteWriter.measureVarint(getMarkedTime())
+          + ByteWriter.measureVarint(payload.length)
+          + payload.length;
+    }
+
+    private long getMarkedTime() {
+      return payload.length == 0 || isLegacy ? dueTime : dueTime | PAYLOAD_MARK;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.invocation;
 
 import dev.dockslip.api.codec.VersionedCodec;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
 
@@ -14,6 +15,9 @@ final class WrittenState {
   /** Keyed by the identity of the stored array, which is released when its state is overwritten. */
   private final Map<Object, byte[]> format1Values = new WeakHashMap<>();
 
+  /** The main row returns copies, so this keeps the arrays that the value states were set to. */
+  private final Map<String, byte[]> valuesByName = new HashMap<>();
+
   private boolean hasWrite;
   private boolean hasReadAfterWrite;
 
@@ -26,6 +30,15 @@ final class WrittenState {
     if (usesFormat1) {
       format1Values.put(stored, codec.encodeFormat1(value));
     }
+  }
+
+  void recordValue(String name, byte[] stored) {
+    valuesByName.put(name, stored);
+  }
+
+  /** Returns the array of which {@code copy} is a copy, if this run has set value {@code name}. */
+  byte[] findOriginal(String name, byte[] copy) {
+    return valuesByName.getOrDefault(name, copy);
   }
 
   /** Returns the bytes to decode instead of {@code stored}. */

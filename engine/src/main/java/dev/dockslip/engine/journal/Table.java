@@ -63,7 +63,9 @@ public enum Table {
   KNOWN_CLIENT(40),
 
   /** One row, while calls are suspended: what a recovery or a restore has lost. */
-  RECOVERY_LOSS(50);
+  RECOVERY_LOSS(50),
+  /** Kind, id: a name or a schema to which main rows refer. */
+  ROW_DICTIONARY(60);
 
   private final int tag;
 

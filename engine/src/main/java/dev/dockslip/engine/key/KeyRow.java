@@ -86,15 +86,15 @@ public final class KeyRow {
   public String error = "";
 
   /** Decodes {@code value}, or creates a new key if it is null. */
-  public KeyRow(KeyId id, byte @Nullable [] value, RowReader rows) {
+  public KeyRow(KeyId id, byte @Nullable [] value, RowReader rows, RowDictionary dictionary) {
     this.id = id;
     if (value == null) {
-      data = new KeyData(id, rows);
+      data = new KeyData(id, rows, dictionary);
     } else {
       ByteReader reader = new ByteReader(value);
       readHead(reader);
       int dataOffset = reader.getOffset();
-      data = new KeyData(id, rows, reader);
+      data = new KeyData(id, rows, dictionary, reader);
       int dataEndOffset = reader.getOffset();
       firstRecordIndex = reader.hasRemaining() ? reader.readVarint() : 0;
       if (reader.hasRemaining()) {
@@ -108,7 +108,7 @@ public final class KeyRow {
 
   /** Decodes the link from the first section of a row. */
   public static JournalLink readLink(KeyId id, byte[] head) {
-    KeyRow row = new KeyRow(id, null, RowReader.EMPTY);
+    KeyRow row = new KeyRow(id, null, RowReader.EMPTY, RowDictionary.EMPTY);
     row.readHead(new ByteReader(head));
     return new JournalLink(row.lastRecordIndex, row.skipIndex, row.skipLength);
   }

@@ -44,6 +44,7 @@ public final class KeyStore {
   private final InboxQuota inboxQuota;
   private final QueuedArrivals arrivals;
   private final KnownClients clients;
+  private final DictionaryBuilder dictionaryBuilder;
   private final ByteWriter scratch = new ByteWriter();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
@@ -58,6 +59,7 @@ public final class KeyStore {
       KnownClients clients) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
+    dictionaryBuilder = new DictionaryBuilder(journal);
     this.timers = timers;
     this.runQueue = runQueue;
     this.inboxQuota = inboxQuota;
@@ -72,7 +74,8 @@ public final class KeyStore {
       lastSavedRow = null;
       return row;
     }
-    return new KeyRow(id, journal.get(id.getRowKey()), synchronizedRows);
+    return new KeyRow(
+        id, journal.get(id.getRowKey()), synchronizedRows, dictionaryBuilder.getDictionary());
   }
 
   /** Stores {@code row}, which must not be used afterwards. */
@@ -88,7 +91,10 @@ public final class KeyStore {
     if (!row.hadOwnRows && row.data.hasOwnRows()) {
       journal.createBundle(row.id);
     }
-    row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
+    if (!row.data.getRows().isEmpty()) {
+      row.data.getRows().applyTo(new KeyDataWriter(journal, row.lastRecordIndex != 0));
+    }
+    dictionaryBuilder.offerLiterals(row.id, row.data);
     timers.updateHint(row, hintDelayMillis);
     updateIndex(Table.RUNNABLE_KEY, row.id, row.wasRunnable, row.isRunnable());
     updateIndex(Table.PAUSED_KEY, row.id, row.wasPaused, row.isPaused());

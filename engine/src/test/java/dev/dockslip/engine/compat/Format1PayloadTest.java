@@ -9,6 +9,7 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.key.RowDictionary;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.protocol.ByteWriter;
@@ -72,7 +73,8 @@ class Format1PayloadTest {
   void createFormat1Key() {
     processEvent(
         context -> context.state(new ValueState<>("load", PLAIN_CODEC)).set(new PlainLoad(5000)));
-    KeyRow row = new KeyRow(KEY, fixture.journal.get(KEY.getRowKey()), fixture.journal);
+    KeyRow row =
+        new KeyRow(KEY, fixture.journal.get(KEY.getRowKey()), fixture.journal, RowDictionary.EMPTY);
     fixture.journal.put(
         KEY.getRowKey(), Arrays.copyOf(row.stored.bytes(), row.stored.endOffsets()[1]));
     fixture.finishRound(leader);
@@ -148,7 +150,13 @@ class Format1PayloadTest {
     fixture.runUntilIdle(leader);
 
     KeyId oldKey = new KeyId("item", "old");
-    assertThat(new KeyRow(oldKey, fixture.journal.get(oldKey.getRowKey()), fixture.journal).error)
+    assertThat(
+            new KeyRow(
+                    oldKey,
+                    fixture.journal.get(oldKey.getRowKey()),
+                    fixture.journal,
+                    RowDictionary.EMPTY)
+                .error)
         .contains("@LegacyJson");
     assertThat(keys).containsExactly("new5");
   }

@@ -1,14 +1,19 @@
 package dev.dockslip.engine.invocation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.key.RowDictionary;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.storage.state.RowReader;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -84,6 +89,84 @@ class KeyDataTest {
     }
   }
 
+  /** A replay has no dictionary, and must keep the same timers inline, in the same order. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void growingDictionaryChangesOnlyTheEncoding(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    KeyData plain = new KeyData(KEY, RowReader.EMPTY);
+    KeyData compact = new KeyData(KEY, RowReader.EMPTY);
+    RowDictionary dictionary = RowDictionary.EMPTY;
+    int entryCount = 0;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      String name = formatName(random.nextInt(70));
+      String valueName = formatName(random.nextInt(Limits.MAX_VALUE_STATE_COUNT));
+      byte[] bytes = new byte[random.nextInt(4) == 0 ? random.nextInt(200) : 0];
+      Arrays.fill(bytes, (byte) random.nextInt(50));
+      long dueTime = random.nextLong(2L << random.nextInt(47));
+      Trigger.Timer timer = new Trigger.Timer(name, dueTime, bytes, random.nextBoolean());
+      int choice = random.nextInt(100);
+      for (KeyData data : List.of(plain, compact)) {
+        if (choice < 55) {
+          data.setTimer(timer);
+        } else if (choice < 70) {
+          data.removeTimer(name);
+        } else if (choice < 95) {
+          data.setValue(valueName, bytes);
+        } else {
+          data.removeValue(valueName);
+        }
+      }
+      if (step % 80 == 0) {
+        byte[] schema = new byte[20];
+        Arrays.fill(schema, (byte) entryCount);
+        dictionary =
+            dictionary
+                .withRow(createEntryKey(0, entryCount + 1), formatName(entryCount).getBytes(UTF_8))
+                .withRow(createEntryKey(1, ++entryCount), schema);
+        compact.setDictionary(dictionary);
+      }
+
+      assertThat(compact.encodeWithoutDictionary()).isEqualTo(plain.encodeInlinePart());
+      assertThat(compact.getValue(valueName)).isEqualTo(plain.getValue(valueName));
+      assertThat(formatTimer(compact.getTimer(name))).isEqualTo(formatTimer(plain.getTimer(name)));
+    }
+    assertThat(compact.encodeInlinePart().length).isLessThan(plain.encodeInlinePart().length);
+  }
+
+  /** A journal read undoes only the changes within records. */
+  @Test
+  void dataOfFormat3KeepsItsBytesUntilItChanges() {
+    ByteWriter format3 = new ByteWriter().writeBoolean(false).writeBoolean(false);
+    format3.writeVarint(1).writeString("timer").writeVarint(1_000).writeBytes(new byte[] {7});
+    format3.writeVarint(1).writeString("value").writeByte(1).writeBytes(new byte[] {8});
+    KeyData data = new KeyData(KEY, rows, new ByteReader(format3.toByteArray()));
+
+    assertThat(data.getValue("value")).containsExactly(8);
+    assertThat(data.encodeInlinePart()).isEqualTo(format3.toByteArray());
+
+    data.setValue("value", new byte[] {9});
+    data = commitAndReload(KEY, data);
+
+    assertThat(data.getValue("value")).containsExactly(9);
+    assertThat(formatTimer(data.getTimer("timer"))).isEqualTo("timer 1000 07");
+    assertThat(data.getTimer("timer").isLegacy()).isTrue();
+  }
+
+  @Test
+  void editsLeaveTheStoredRowUnchanged() {
+    KeyData data = new KeyData(KEY, rows);
+    data.setTimer(new Trigger.Timer("timer", 1, new byte[0]));
+    data.setValue("value", new byte[] {1});
+    byte[] stored = data.encodeInlinePart();
+
+    KeyData edited = new KeyData(KEY, rows, new ByteReader(stored));
+    edited.setTimer(new Trigger.Timer("timer", 2, new byte[0]));
+    edited.setValue("value", new byte[] {2});
+
+    assertThat(stored).isEqualTo(data.encodeInlinePart()).isNotEqualTo(edited.encodeInlinePart());
+  }
+
   @Test
   void clearingLeavesNoRowAndSparesNamesThatExtendItsOwn() {
     KeyId longerKey = new KeyId("item", "key2");
@@ -105,6 +188,14 @@ class KeyDataTest {
     assertThat(rows.listPointKeys(0, 10).keys()).isEmpty();
     byte[] prefix = Table.KEY_DATA.getPrefix();
     assertThat(new RowTransaction(rows).scan(prefix, prefix, 10, Long.MAX_VALUE)).hasSize(1);
+  }
+
+  private static String formatName(int index) {
+    return "n\u00e4me".repeat(1 + index % 7) + index;
+  }
+
+  private static byte[] createEntryKey(int kindOrdinal, int id) {
+    return Table.ROW_DICTIONARY.startKey().writeByte(kindOrdinal).writeInt(id).toByteArray();
   }
 
   private static void assertTimers(KeyData data, Map<String, Trigger.Timer> expected, String name) {
