@@ -32,7 +32,7 @@ class RowDictionaryTest {
       (context, event) -> {
         long count = context.state(COUNTER).orElse(new Counter(0)).eventCount() + 1;
         context.state(COUNTER).set(new Counter(count));
-        for (String name : new String(event, UTF_8).split(",")) {
+        for (String name : new String(event, UTF_8).split(",", -1)) {
           observations.add(count + " " + context.timers().getDueTime(name).isPresent());
           context.timers().set(name, context.now().plus(Duration.ofDays(count)));
         }
