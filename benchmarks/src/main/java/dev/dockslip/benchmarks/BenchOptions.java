@@ -198,7 +198,8 @@ final class BenchOptions {
   @Option(
       names = "--server-cores",
       paramLabel = "LIST",
-      description = "Pins the three nodes together, as in 0-7, or each by itself, as in 0-1/2-3/4-5 (default: the generator's cores).")
+      description =
+          "Pins the three nodes together, as in 0-7, or each by itself, as in 0-1/2-3/4-5 (default: the generator's cores).")
   @Nullable String serverCores;
 
   @Option(

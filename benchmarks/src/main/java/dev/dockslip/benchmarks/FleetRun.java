@@ -1,6 +1,5 @@
 package dev.dockslip.benchmarks;
 
-import java.util.Optional;
 import dev.dockslip.benchmarks.fleet.DockslipFleet;
 import dev.dockslip.benchmarks.fleet.FleetSession;
 import dev.dockslip.benchmarks.fleet.FleetSystem;
@@ -17,7 +16,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 
 /** Runs the fleet workload. */
 final class FleetRun implements WorkloadRun {

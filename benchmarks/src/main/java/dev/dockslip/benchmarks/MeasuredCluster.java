@@ -1,14 +1,12 @@
 package dev.dockslip.benchmarks;
 
-import java.util.Optional;
 import dev.dockslip.benchmarks.resources.ServerProcess;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

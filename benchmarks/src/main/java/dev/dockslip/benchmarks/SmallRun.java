@@ -1,6 +1,5 @@
 package dev.dockslip.benchmarks;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.benchmarks.http.BatchSubmitter;
@@ -46,7 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;

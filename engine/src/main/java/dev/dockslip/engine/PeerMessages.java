@@ -1,6 +1,5 @@
 package dev.dockslip.engine;
 
-import java.util.List;
 import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
@@ -17,6 +16,7 @@ import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
+import java.util.List;
 
 /** Passes each message that another node sends outside of Raft to the part that handles it. */
 record PeerMessages(

@@ -437,7 +437,9 @@ public final class RaftNode {
       }
       return;
     }
-    VoteResponse grant = new VoteResponse(request.term(), request.kind(), true, context.getLeaseDelay(request.kind()));
+    VoteResponse grant =
+        new VoteResponse(
+            request.term(), request.kind(), true, context.getLeaseDelay(request.kind()));
     if (isPreVote) {
       if (votedFor != 0 && votedFor != context.nodeId && !context.isHardStateDurable()) {
         return; // A new term would outdate the vote that is being written. The sender asks again.

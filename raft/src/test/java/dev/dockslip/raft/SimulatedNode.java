@@ -1,4 +1,5 @@
 package dev.dockslip.raft;
+
 import java.util.HashSet;
 import java.util.Set;
 
@@ -18,7 +19,6 @@ final class SimulatedNode implements RaftTransport {
 
   /** The nodes whose process this one believes to have ended. */
   final Set<Integer> downIds = new HashSet<>();
-
 
   private final SimulatedGroup group;
   private int processNumber;

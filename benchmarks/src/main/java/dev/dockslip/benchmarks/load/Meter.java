@@ -1,7 +1,7 @@
 package dev.dockslip.benchmarks.load;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Follows the counters of a phase from the end of its warm-up. */
 final class Meter {

@@ -1,10 +1,10 @@
 package dev.dockslip.benchmarks.load;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import dev.dockslip.benchmarks.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.HdrHistogram.AtomicHistogram;

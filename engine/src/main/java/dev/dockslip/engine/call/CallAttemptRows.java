@@ -1,6 +1,5 @@
 package dev.dockslip.engine.call;
 
-import dev.dockslip.raft.Timeouts;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
@@ -8,6 +7,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.raft.Timeouts;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

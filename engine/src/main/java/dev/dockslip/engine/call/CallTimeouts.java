@@ -1,6 +1,5 @@
 package dev.dockslip.engine.call;
 
-import dev.dockslip.raft.Timeouts;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -10,6 +9,7 @@ import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.timer.TimeIndex;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Timeouts;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -77,7 +77,8 @@ final class RaftMessageCodec {
           writer
               .writeEnum(Tag.VOTE_RESPONSE)
               .writeEnum(response.kind())
-              .writeBoolean(response.granted()).writeVarint(response.leaseDelay());
+              .writeBoolean(response.granted())
+              .writeVarint(response.leaseDelay());
       case TimeoutNow _ -> writer.writeEnum(Tag.TIMEOUT_NOW);
       case RecoveryRequest request ->
           writer.writeEnum(Tag.RECOVERY_REQUEST).writeLong(request.nonce());
@@ -113,7 +114,11 @@ final class RaftMessageCodec {
       case VOTE_REQUEST ->
           new VoteRequest(term, reader.readEnum(VOTE_KINDS), readEntryId(reader, term));
       case VOTE_RESPONSE ->
-          new VoteResponse(term, reader.readEnum(VOTE_KINDS), reader.readBoolean(), readCounter(reader, 0, MAX_COUNTER));
+          new VoteResponse(
+              term,
+              reader.readEnum(VOTE_KINDS),
+              reader.readBoolean(),
+              readCounter(reader, 0, MAX_COUNTER));
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case RECOVERY_REQUEST -> new RecoveryRequest(term, reader.readLong());
       case RECOVERY_RESPONSE ->

@@ -93,7 +93,9 @@ final class ReplicaArchiver implements UploadSource {
         : Optional.empty();
   }
 
-  /** Returns whether this replica holds the lease, but may have had a successor at {@code nanos}. */
+  /**
+   * Returns whether this replica holds the lease, but may have had a successor at {@code nanos}.
+   */
   boolean awaitsConfirmationOf(long nanos) {
     long now = host.loop.getNanoTime();
     return raft.findConfirmationAge(now) > now - nanos;

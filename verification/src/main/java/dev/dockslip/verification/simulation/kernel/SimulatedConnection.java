@@ -208,7 +208,9 @@ public final class SimulatedConnection implements Connection {
 
   private void acceptOrRefuse() {
     SimulatedNetwork.Acceptor acceptor = network.findAcceptor(serverAddress);
-    if (acceptor == null || network.isRefused(process.getHost(), remoteHost) || (isClosed && segments.size() < 2)) {
+    if (acceptor == null
+        || network.isRefused(process.getHost(), remoteHost)
+        || (isClosed && segments.size() < 2)) {
       segments.clear();
       markClosed();
       return;

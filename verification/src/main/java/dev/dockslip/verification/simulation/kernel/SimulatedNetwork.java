@@ -1,10 +1,9 @@
 package dev.dockslip.verification.simulation.kernel;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.protocol.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

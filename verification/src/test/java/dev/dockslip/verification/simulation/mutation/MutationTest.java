@@ -64,7 +64,11 @@ final class MutationTest {
     assertThat(
             Arrays.stream(Mutation.values())
                 .flatMap(mutation -> Arrays.stream(mutation.expectedCheckers)))
-        .contains(Simulation.NO_FATAL_ERROR, Simulation.PROGRESS, Simulation.BOUNDED_LOG, Simulation.EXCLUSIVE_LEASE)
+        .contains(
+            Simulation.NO_FATAL_ERROR,
+            Simulation.PROGRESS,
+            Simulation.BOUNDED_LOG,
+            Simulation.EXCLUSIVE_LEASE)
         .containsAll(
             Checker.ALL.stream().map(checker -> checker.getClass().getSimpleName()).toList());
   }

@@ -1,7 +1,5 @@
 # Failing over without a timeout
 
-The code that this entry describes is not on main.
-
 ## Problem
 
 A killed node's partitions waited for the election timeout of 350 to 500 ms, although its peers saw
@@ -26,11 +24,12 @@ So nothing that arrives in time is proof, and safety must not depend on it.
 A refused connection starts an election, and the lease is kept exclusive in another way.
 
 1. When a connection to a replication peer closes, the node connects again at once. If that one closes
-   before the handshake, the node's followers of that peer *waive* their refusal to vote. A follower
+   before the handshake, and the peer's own connection is closed too, the node's followers of that peer *waive* their refusal to vote. A follower
    that has not seen this itself still refuses, so one broken link deposes nobody.
 2. Every vote carries the rest of the voter's 300 ms. The winner's lease starts when the last of
    those, including its own, has passed. It commits, acknowledges and emits before that.
-3. A leader hands over only once its lease has started, so the votes of a handover carry nothing.
+3. A leader hands over only once its lease has started, so the votes of a handover carry nothing. It changes
+   its membership only then, too: after two changes, the next voters could all be unaware of the old lease.
 
 **Why two leases never overlap.** The old lease needs a majority's answers to a heartbeat sent less
 than 250 ms ago. That majority and the winner's voters share a replica. It answered before it voted,
@@ -39,17 +38,30 @@ heartbeat was sent, and the 50 ms cover clock drift as before. The argument hold
 leader, since a later heartbeat only extends the time. By rule 3, a handover adds no case.
 
 One more rule had assumed that no attempt of the old leader starts after an election: a refusal of an
-inherited call counts only after `maxProcessingTime`. That time now starts 300 ms later. Reads wait for a commit,
-so they never depended on the lease.
+inherited call counts only after `maxProcessingTime`. That time now starts 300 ms later, as does the wait of a
+stopped call. Reads of keys wait for a commit, so they never depended on the lease.
+
+The archive did read under the lease, in two places, and a successor can now commit meanwhile:
+
+| read | now |
+| --- | --- |
+| The time up to which an upload is complete | The send time of the last heartbeat that a quorum has answered |
+| The commit index for the barrier of archived intents | Answered once such a heartbeat was sent after the query arrived, which takes up to two ticks |
+
+A follower that has extended a lease for a slow link returns a later time than the heartbeat's. It therefore
+waives only the last 300 ms of its refusal.
 
 The price is that calls still wait up to 300 ms. We considered letting the new leader call at once,
 because a repeated attempt has the same id and bytes, and delaying only the permits. That makes two
 kinds of lease, and a rate-limited service would still wait whenever its issuer was on the dead node.
 
 The two followers take turns by partition in campaigning first. That avoids split votes, and divides
-the dead node's partitions evenly. The other one campaigns as soon as it refuses a shorter log.
+the dead node's partitions evenly. The other one campaigns a tick later, or as soon as it refuses a shorter
+log. A follower keeps the last pre-vote that it has ignored, because the first one may notice the failure before it.
 
 ## Who may lead
+
+This section describes an earlier prototype. Its node-wide health and its rule for a common restart are not on main.
 
 Leadership moved to a replica that had just installed a snapshot, and lagged by seconds. Reading the
 code gave three causes.
@@ -70,7 +82,7 @@ replica that is not the preferred leader now restarts its timer when a peer firs
 lease after a later one has. The simulator's `PEER_REFUSAL` does the same to whole nodes, behind a
 firewall that resets and refuses, and `LeaseMonitor` samples the leases.
 
-## Measurements
+## Measurements of the earlier prototype
 
 `bin/bench --workload fleet --rate 150000 --kill-at SECONDS`, with three nodes on 8 shared cores. Each row is one
 run, and other work used the machine's other cores in all of them. From the closed connection to the new leaders
