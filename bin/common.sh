@@ -161,9 +161,23 @@ build_repository() (
   printf '%s\n' "$checksum" >"$checksum_file"
 )
 
+# Usage: select_aot_cache_option ARGUMENT...
+# Prints the option with which a node uses its AOT cache, or creates it. Prints nothing if the user
+# has set an option that the JVM refuses to combine with a cache, or an argument file that may.
+select_aot_cache_option() {
+  grep -qE '^[^#]*(-Xshare|-XX:[+-]?(AOT|Shared|[A-Za-z]*Archive|DumpLoaded)| @)' \
+    "$JVM_OPTIONS_DIRECTORY"/*.options - \
+    <<<" ${DOCKSLIP_JAVA_OPTIONS:-} ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-}" && return
+  env -u JAVA_TOOL_OPTIONS -u JDK_JAVA_OPTIONS "$JAVA_HOME/bin/java" -Xmx64m -XX:+UseSerialGC \
+    -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Xlog:disable -Dstdout.encoding=UTF-8 \
+    -cp "$LAUNCHER_DIRECTORY/server/*" dev.dockslip.server.startup.AotCacheSelector "$@" \
+    2>/dev/null || true
+}
+
 # Usage: run_main_class MODULE CLASS [ARGUMENT...]
 run_main_class() {
-  local module="$1" main_class="$2" jvm_options=("@$JVM_OPTIONS_DIRECTORY/jvm.options")
+  local module="$1" main_class="$2" aot_cache_option
+  local jvm_options=("@$JVM_OPTIONS_DIRECTORY/jvm.options")
   shift 2
   if [[ "$(uname -s)" == Linux ]]; then
     DOCKSLIP_NATIVE_DIRECTORY="$LAUNCHER_DIRECTORY/$module/native/$(uname -m)"
@@ -181,6 +195,10 @@ run_main_class() {
   fi
   if [[ -n "${EXTRA_JVM_OPTIONS_FILE:-}" ]]; then
     jvm_options+=("@$EXTRA_JVM_OPTIONS_FILE")
+  fi
+  if [[ "$module ${1:-}" == "server server" ]]; then
+    aot_cache_option="$(select_aot_cache_option "$@")"
+    jvm_options+=(${aot_cache_option:+"$aot_cache_option"})
   fi
   # shellcheck disable=SC2086 # DOCKSLIP_JAVA_OPTIONS is a list of words.
   exec "$JAVA_HOME/bin/java" "${jvm_options[@]}" ${DOCKSLIP_JAVA_OPTIONS:-} \

@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.benchmarks.load.RateResult;
 import dev.dockslip.benchmarks.resources.Tools;
 import dev.dockslip.benchmarks.verify.Violations;
@@ -93,6 +94,7 @@ final class Bench {
         LocalCluster.builder(directory.getClusterDirectory())
             .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
             .jvmOptions(JavaCommand.readNodeOptions())
+            .jvmOptions(AotCacheBuilder.prepareLocalClusterOptions("benchmarks"))
             .jvmOptions(options.serverJvmOptions);
     workloadRun.configureApplication(builder);
     options.serverSettings.forEach(builder::setting);

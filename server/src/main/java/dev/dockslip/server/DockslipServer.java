@@ -1,5 +1,6 @@
 package dev.dockslip.server;
 
+import dev.dockslip.server.startup.WarmUp;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.store.ObjectStore;

@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.api.Application;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.application.ApplicationClassLoader;
@@ -63,6 +64,7 @@ final class NodeCommands {
           };
       TerminationSignals.runBeforeExit(shutdown);
       Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
+      AotCacheBuilder.startIfRequested();
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
     }

@@ -95,6 +95,11 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
+  /** Waits until the process has exited by itself, and returns its exit status. */
+  public int awaitExit() {
+    return process.onExit().join().exitValue();
+  }
+
   /** Sends SIGSTOP. */
   public void pause() {
     sendSignal("STOP");

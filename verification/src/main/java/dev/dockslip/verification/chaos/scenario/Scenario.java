@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.scenario;
 
+import dev.dockslip.server.startup.AotCacheBuilder;
+import java.util.ArrayList;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
@@ -125,8 +127,12 @@ public enum Scenario {
     }
     // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =
-        settings.chooseBySize(
-            JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+        new ArrayList<>(
+            settings.chooseBySize(
+                JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1")));
+    if (!settings.isShort()) {
+      jvmOptions.addAll(AotCacheBuilder.prepareLocalClusterOptions("verification"));
+    }
     boolean usesProxies =
         this == PARTITION
             || this == RANDOM

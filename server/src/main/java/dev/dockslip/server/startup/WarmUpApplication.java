@@ -1,5 +1,8 @@
-package dev.dockslip.server;
+package dev.dockslip.server.startup;
 
+import java.util.stream.Stream;
+import java.util.Map;
+import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
@@ -21,22 +24,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/**
- * Runs a built-in application on a partition in memory. A follower runs none of the leader's code,
- * so its first leadership would otherwise wait for class loading, linking and the interpreter. The
- * user's handlers do not run. See journal/handover.md.
- */
-final class WarmUp implements KeyedHandler<WarmUp.Event> {
-  /** A pass has about 500 handler runs. The second takes 580 us for each, and the sixth 100 us. */
-  private static final int ROUNDS_PER_PASS = 40;
-
-  private static final int MAX_FURTHER_PASS_COUNT = 8;
-
-  private static final Duration TIMER_DELAY = Duration.ofMillis(10);
-  private static final KeyType<Event> KEYS = KeyType.of("warm-up", Event.class);
-  private static final ValueState<Total> TOTAL = ValueState.of("total", Total.class);
+/** A built-in application whose events use each feature of the runtime once. */
+public final class WarmUpApplication implements ApplicationProvider, KeyedHandler<WarmUpApplication.Event> {
+  static final Duration TIMER_DELAY = Duration.ofMillis(10);
+  static final KeyType<Event> KEYS = KeyType.of("warm-up", Event.class);
+  static final ValueState<Total> TOTAL = ValueState.of("total", Total.class);
   private static final MapState<Event> EVENTS = MapState.of("events", Event.class);
-  private static final Output<Total> TOTALS = Output.of("totals", Total.class);
+  static final Output<Total> TOTALS = Output.of("totals", Total.class);
   private static final Service<Event, Event> ECHO = Service.of("echo", Event.class, Event.class);
 
   enum Operation {
@@ -53,35 +47,18 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
 
   record Total(long count, boolean isEven, Event lastEvent) {}
 
-  /** Starts the first pass when it is first used. */
-  private static final class FirstPass {
-    static final CompletableFuture<?> COMPLETION = startThread(WarmUp::runPass);
+  /** Returns one event of each operation. */
+  static List<Event> createEvents(int count) {
+    return Stream.of(Operation.values()).map(operation -> createEvent(operation, count)).toList();
   }
 
-  private WarmUp() {}
-
-  /** Starts the pass that loads and links the code, unless this JVM has done so before. */
-  static CompletableFuture<?> startFirstPass() {
-    return FirstPass.COMPLETION;
-  }
-
-  /**
-   * Starts the passes that get the code compiled. They end early once {@code isNeeded} is false.
-   */
-  static void startFurtherPasses(BooleanSupplier isNeeded) {
-    var _ =
-        startThread(
-            () -> {
-              for (int count = 0;
-                  count < MAX_FURTHER_PASS_COUNT && isNeeded.getAsBoolean();
-                  count++) {
-                runPass();
-              }
-            });
-  }
-
-  private static CompletableFuture<?> startThread(Runnable task) {
-    return CompletableFuture.runAsync(task, Thread.ofPlatform().name("warm-up").daemon()::start);
+  @Override
+  public Application createApplication(Map<String, String> properties) {
+    return Application.builder()
+        .addKeyType(KEYS, this)
+        .addOutput(TOTALS)
+        .addService(ECHO, (_, request) -> request, ServicePolicy.DEFAULT)
+        .build();
   }
 
   @Override
@@ -126,27 +103,6 @@ final class WarmUp implements KeyedHandler<WarmUp.Event> {
     context.state(TOTAL).set(total);
     context.emit(TOTALS, total);
     return total;
-  }
-
-  private static void runPass() {
-    TestRuntime runtime =
-        TestRuntime.start(
-            () ->
-                Application.builder()
-                    .addKeyType(KEYS, new WarmUp())
-                    .addOutput(TOTALS)
-                    .addService(ECHO, (_, request) -> request, ServicePolicy.DEFAULT)
-                    .build());
-    for (int round = 0; round < ROUNDS_PER_PASS; round++) {
-      List<Event> events = new ArrayList<>();
-      for (Operation operation : Operation.values()) {
-        events.add(createEvent(operation, round));
-      }
-      runtime.submitBatch(KEYS, "key-" + round % 8, events);
-      runtime.advanceTime(TIMER_DELAY);
-    }
-    runtime.getEmits(TOTALS);
-    runtime.getState(KEYS, "key-0", TOTAL);
   }
 
   private static Event createEvent(Operation operation, int count) {
