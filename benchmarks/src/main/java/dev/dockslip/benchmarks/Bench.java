@@ -1,6 +1,5 @@
 package dev.dockslip.benchmarks;
 
-import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.benchmarks.load.RateResult;
 import dev.dockslip.benchmarks.resources.Tools;
 import dev.dockslip.benchmarks.verify.Violations;
@@ -13,6 +12,7 @@ import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;

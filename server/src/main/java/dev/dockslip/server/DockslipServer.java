@@ -1,6 +1,5 @@
 package dev.dockslip.server;
 
-import dev.dockslip.server.startup.WarmUp;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.store.ObjectStore;
@@ -25,6 +24,7 @@ import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
 import dev.dockslip.server.security.NodeSecurity;
+import dev.dockslip.server.startup.WarmUp;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.RocksDbStateStore;

@@ -1,6 +1,5 @@
 package dev.dockslip.server.cli;
 
-import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.api.Application;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.application.ApplicationClassLoader;
@@ -8,6 +7,7 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.containment.AbortHandler;
 import dev.dockslip.server.containment.StopError;
 import dev.dockslip.server.logging.AsyncStandardError;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

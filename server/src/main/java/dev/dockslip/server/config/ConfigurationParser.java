@@ -190,7 +190,8 @@ final class ConfigurationParser {
         (int) segmentBytes,
         retentionBytes,
         reader.readBytes("log.cache-size", 0, defaults.cacheBytes()),
-        memoryDefaults.getLogIndexBytes());
+        memoryDefaults.getLogIndexBytes(),
+        reader.readBytes("log.max-replay", MEBIBYTE, defaults.replayBytes()));
   }
 
   private Path parsePath(String text) {

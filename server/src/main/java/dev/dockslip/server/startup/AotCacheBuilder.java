@@ -32,7 +32,9 @@ public final class AotCacheBuilder {
 
   private AotCacheBuilder() {}
 
-  /** Creates the cache that {@link AotCacheSelector} has found missing, later and at low priority. */
+  /**
+   * Creates the cache that {@link AotCacheSelector} has found missing, later and at low priority.
+   */
   public static void startIfRequested() {
     String directory = System.getProperty(AotCacheSelector.MISSING_CACHE_PROPERTY);
     if (directory == null) {
@@ -63,7 +65,9 @@ public final class AotCacheBuilder {
    */
   public static List<String> prepareLocalClusterOptions(String module) {
     String home = System.getProperty("dockslip.home");
-    return home == null ? List.of() : prepareJvmOptions(Path.of(home, "target", "aot-cache", module));
+    return home == null
+        ? List.of()
+        : prepareJvmOptions(Path.of(home, "target", "aot-cache", module));
   }
 
   /**

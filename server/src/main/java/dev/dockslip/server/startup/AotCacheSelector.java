@@ -39,7 +39,10 @@ public final class AotCacheSelector {
     Optional<AotCache> cache = AotCache.forCurrentJvm(directory);
     if (cache.isPresent()) {
       System.out.println(
-          cache.get().findJvmOption().orElseGet(() -> "-D" + MISSING_CACHE_PROPERTY + "=" + directory));
+          cache
+              .get()
+              .findJvmOption()
+              .orElseGet(() -> "-D" + MISSING_CACHE_PROPERTY + "=" + directory));
     }
   }
 }

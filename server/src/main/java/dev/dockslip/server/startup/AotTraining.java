@@ -61,7 +61,8 @@ public final class AotTraining {
     waitUntilReady(servers);
     try (DockslipClient client = DockslipClient.connect(cluster.getClientAddresses());
         Producer producer = client.openProducer(ProducerSettings.named("training"))) {
-      var _ = client.subscribe(WarmUpApplication.TOTALS, ConsumerSettings.named("training"), _ -> {});
+      var _ =
+          client.subscribe(WarmUpApplication.TOTALS, ConsumerSettings.named("training"), _ -> {});
       submitEvents(producer);
       servers.removeFirst().close();
       submitEvents(producer);

@@ -1,24 +1,7 @@
 package dev.dockslip.server.startup;
 
-import java.util.Map;
-import dev.dockslip.api.Application;
-import dev.dockslip.api.CallResult;
-import dev.dockslip.api.CallTimeoutException;
-import dev.dockslip.api.Context;
-import dev.dockslip.api.FiredTimer;
-import dev.dockslip.api.KeyType;
-import dev.dockslip.api.KeyedHandler;
-import dev.dockslip.api.MapState;
-import dev.dockslip.api.Output;
-import dev.dockslip.api.Service;
-import dev.dockslip.api.ServicePolicy;
-import dev.dockslip.api.StoredMap;
-import dev.dockslip.api.TerminalException;
-import dev.dockslip.api.ValueState;
 import dev.dockslip.testkit.TestRuntime;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -67,7 +50,8 @@ public final class WarmUp {
   private static void runPass() {
     TestRuntime runtime = TestRuntime.start(new WarmUpApplication(), Map.of());
     for (int round = 0; round < ROUNDS_PER_PASS; round++) {
-      runtime.submitBatch(WarmUpApplication.KEYS, "key-" + round % 8, WarmUpApplication.createEvents(round));
+      runtime.submitBatch(
+          WarmUpApplication.KEYS, "key-" + round % 8, WarmUpApplication.createEvents(round));
       runtime.advanceTime(WarmUpApplication.TIMER_DELAY);
     }
     runtime.getEmits(WarmUpApplication.TOTALS);

@@ -1,9 +1,7 @@
 package dev.dockslip.server.startup;
 
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.Application;
+import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Context;
@@ -17,15 +15,14 @@ import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.testkit.TestRuntime;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A built-in application whose events use each feature of the runtime once. */
-public final class WarmUpApplication implements ApplicationProvider, KeyedHandler<WarmUpApplication.Event> {
+public final class WarmUpApplication
+    implements ApplicationProvider, KeyedHandler<WarmUpApplication.Event> {
   static final Duration TIMER_DELAY = Duration.ofMillis(10);
   static final KeyType<Event> KEYS = KeyType.of("warm-up", Event.class);
   static final ValueState<Total> TOTAL = ValueState.of("total", Total.class);

@@ -129,6 +129,13 @@ final class EntryReader {
       for (Location location : run) {
         entries.add(decodeEntry(buffer, (int) (location.address() - startAddress), location));
       }
+    } catch (IOException failure) {
+      try {
+        segments.deleteSummary(segment);
+      } catch (IOException deletionFailure) {
+        failure.addSuppressed(deletionFailure);
+      }
+      throw failure;
     }
     return byteCount;
   }

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Opens a log directory: creates, recovers or replaces its log. A crash at any step leaves a
  * directory that opens with the same condition.
  *
- * <p>The directory holds the two manifest files, the segment files, the files of {@link
- * DirectoryIdentity} and, after corruption, the files of the damaged log.
+ * <p>The directory holds the two manifest files, the segment files and their summaries, the files
+ * of {@link DirectoryIdentity} and, after corruption, the files of the damaged log.
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
@@ -87,7 +87,7 @@ final class LogRecovery {
     long position;
     Condition condition;
     try (Arena arena = Arena.ofConfined()) {
-      LogReplayer replayer = new LogReplayer(manifest, contents, disk.getBlockBytes(), arena);
+      LogReplayer replayer = new LogReplayer(manifest, contents, disk, arena);
       // A copy does not vote, so it may end before its seal like any older copy.
       replayer.replaySegments(
           segments, identity.isCopyOfOpenLog(manifest) ? 0 : manifest.sealedAddress());
@@ -151,6 +151,7 @@ final class LogRecovery {
     manifestStore.close();
     for (SegmentFile file : segmentFiles.values()) {
       file.handle().close();
+      SegmentSummary.deleteFile(disk, file);
     }
     segmentFiles.clear();
     if (disk.listFiles().contains(DirectoryIdentity.FILE_NAME)) {

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.log;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.Disk;
 import dev.dockslip.storage.log.LogStore.Condition;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the batches of a manifest's segments, and applies their records to a {@link
- * LogContents}.
+ * LogContents}. A complete segment with a valid {@link SegmentSummary} is not read.
  *
  * <p>Replay ends at the first invalid batch that its {@link BatchParity} cannot repair. That batch
  * is a torn tail, unless there is proof that it was durable: it lies before the manifest's sealed
@@ -22,6 +23,7 @@ final class LogReplayer {
 
   private final Manifest manifest;
   private final LogContents contents;
+  private final Disk disk;
   private final int blockBytes;
   private final Arena arena;
   private long position;
@@ -35,10 +37,11 @@ final class LogReplayer {
   /** The offset up to which the current segment's file is read. */
   private long readableBytes;
 
-  LogReplayer(Manifest manifest, LogContents contents, int blockBytes, Arena arena) {
+  LogReplayer(Manifest manifest, LogContents contents, Disk disk, Arena arena) {
     this.manifest = manifest;
     this.contents = contents;
-    this.blockBytes = blockBytes;
+    this.disk = disk;
+    this.blockBytes = disk.getBlockBytes();
     this.arena = arena;
     position = manifest.position();
     condition = manifest.condition();
@@ -57,10 +60,16 @@ final class LogReplayer {
    * minEndAddress}.
    */
   void replaySegments(List<Segment> segments, long minEndAddress) throws IOException {
+    List<String> fileNames = disk.listFiles();
     for (int i = 0; i < segments.size(); i++) {
       Segment segment = segments.get(i);
       boolean isHead = i == segments.size() - 1;
       long durableAddress = isHead ? minEndAddress : segments.get(i + 1).startAddress;
+      if (!isHead
+          && fileNames.contains(SegmentSummary.formatName(segment.file))
+          && replaySummary(segment, durableAddress)) {
+        continue;
+      }
       long fileBytes = segment.file.writtenBytes();
       readableBytes =
           isHead ? fileBytes : Math.min(fileBytes, durableAddress - segment.startAddress);
@@ -75,10 +84,25 @@ final class LogReplayer {
             "the durable batch at offset %d of %s is damaged"
                 .formatted(segment.getUsedBytes(), segment.file.getName()));
       }
+      if (!isHead) {
+        segment.writeSummary(disk);
+      }
     }
     for (PartitionIndex partition : contents.getPartitions()) {
       partition.finishRecovery();
     }
+  }
+
+  /** Returns whether {@code segment} has a valid summary, which is then applied. */
+  private boolean replaySummary(Segment segment, long endAddress) throws IOException {
+    SegmentSummary summary = SegmentSummary.readFile(disk, segment, endAddress);
+    if (summary != null) {
+      summary.visitRecords(
+          (buffer, start, address) -> applyRecord(buffer, start, address, segment));
+      position = Math.max(position, summary.getPosition());
+      segment.endAddress = endAddress;
+    }
+    return summary != null;
   }
 
   private void replayBatches(Segment segment) throws IOException {
@@ -92,6 +116,7 @@ final class LogReplayer {
           start += LogRecord.readEncodedBytes(batch, start)) {
         applyRecord(batch, start, header.address() + start, segment);
       }
+      segment.summary.addBatch(batch, header);
       position = Math.max(position, header.position());
       segment.endAddress += Blocks.roundUp(header.batchBytes(), blockBytes);
     }

@@ -1,5 +1,7 @@
 package dev.dockslip.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.storage.disk.DiskFile;
 import dev.dockslip.storage.log.LogStore.Condition;
 import java.io.IOException;
@@ -232,6 +234,7 @@ final class LogWriter {
     }
     writeBuffer.clear().limit(batch.paddedBytes());
     BatchHeader.encodeBatch(writeBuffer, batch.records(), nonce, batch.address());
+    batch.segment().summary.addBatch(writeBuffer, requireNonNull(BatchHeader.decode(writeBuffer)));
     BatchParity.writeParity(writeBuffer.limit(writeBytes), blockBytes);
     DiskFile file = batch.segment().file.handle();
     file.write(batch.address() - batch.segment().startAddress, writeBuffer);

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.log;
 
+import dev.dockslip.storage.disk.Disk;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class Segment {
   /** One for the manifest that lists the segment, and one for each running read of an entry. */
   int referenceCount = 1;
 
+  /** Grows with each batch, on the thread that writes or replays it. */
+  SegmentSummary summary = new SegmentSummary();
+
   Segment(SegmentFile file, long startAddress) {
     this.file = file;
     this.startAddress = startAddress;
@@ -35,6 +39,18 @@ final class Segment {
     return segments.stream()
         .map(segment -> new Manifest.SegmentReference(segment.file.number(), segment.startAddress))
         .toList();
+  }
+
+  /** Stores the summary of this complete and durable segment, and frees its memory. */
+  void writeSummary(Disk disk) {
+    if (needsSummary()) {
+      summary.writeFile(disk, this);
+    }
+    summary = new SegmentSummary();
+  }
+
+  boolean needsSummary() {
+    return getUsedBytes() >= SegmentSummary.MIN_SEGMENT_BYTES;
   }
 
   long getUsedBytes() {

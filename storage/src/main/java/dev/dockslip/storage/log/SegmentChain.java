@@ -74,9 +74,28 @@ final class SegmentChain {
     if (usedBytes == 0 || usedBytes + batchBytes <= getHeadCapacity() || spareFiles.isEmpty()) {
       return false;
     }
+    writeSummary(head);
     head = new Segment(spareFiles.remove(), head.endAddress);
     segmentsByAddress.put(head.startAddress, head);
     return true;
+  }
+
+  /** Makes the next start verify {@code segment}, in which a read has found damage. Thread-safe. */
+  void deleteSummary(Segment segment) throws IOException {
+    SegmentSummary.deleteFile(disk, segment.file);
+  }
+
+  private void writeSummary(Segment segment) {
+    if (!segment.needsSummary()) {
+      segment.summary = new SegmentSummary();
+      return;
+    }
+    segment.referenceCount++;
+    scheduler.runInBackground(
+        () -> {
+          segment.writeSummary(disk);
+          scheduler.runOnEventLoop(() -> releaseReference(segment));
+        });
   }
 
   private long getHeadCapacity() {
@@ -108,6 +127,7 @@ final class SegmentChain {
     scheduler.runInBackground(
         () -> {
           file.handle().close();
+          SegmentSummary.deleteFile(disk, file);
           disk.deleteFile(file.getName());
         });
   }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps the log near its retention, by recycling the oldest segments.
  *
  * <ol>
- *   <li>When a segment is half the retention behind the head, the partitions with unreleased
- *       entries in it are asked for a checkpoint.
+ *   <li>When a segment is half the retention or the replay limit behind the head, the partitions
+ *       with unreleased entries in it are asked for a checkpoint.
  *   <li>When it is the whole retention behind, it has expired. Entries that are still unreleased
  *       are copied to the head, provided that at most half of the log is live: otherwise copying
  *       would gain too little, and the log grows instead.
@@ -75,7 +75,7 @@ final class SpaceReclaimer {
     if (!isBusy && retentionHeadAddress != segments.getHead().startAddress) {
       updateRetention();
     }
-    long ageBytes = retentionBytes / 2;
+    long ageBytes = Math.min(retentionBytes / 2, settings.replayBytes());
     while (listener != null && isOlderThan(findSegmentFrom(requestedAddress), ageBytes)) {
       Segment segment = findSegmentFrom(requestedAddress);
       requestedAddress = segment.endAddress;

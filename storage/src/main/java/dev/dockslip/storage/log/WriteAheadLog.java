@@ -30,11 +30,15 @@ public final class WriteAheadLog implements LogStore {
    * @param cacheBytes the memory for recent entries, which entries that are not durable may exceed
    * @param indexBytes the memory for the index of entries. The retention is shortened to fit it,
    *     down to two segments
+   * @param replayBytes how far the log grows past an entry, at most half the retention, before its
+   *     partition is asked for a checkpoint. It bounds what a restart replays
    */
-  public record Settings(int segmentBytes, long retentionBytes, long cacheBytes, long indexBytes) {
+  public record Settings(
+      int segmentBytes, long retentionBytes, long cacheBytes, long indexBytes, long replayBytes) {
     /** Segments of 32 MiB, a retention of 4 GiB and a cache of 32 MiB. */
     public static final Settings DEFAULT = new Settings(32 << 20, 4L << 30, 32L << 20);
 
+    private static final long DEFAULT_REPLAY_BYTES = 1L << 30;
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
     /** Validates the sizes. */
@@ -55,15 +59,18 @@ public final class WriteAheadLog implements LogStore {
       if (indexBytes < 0) {
         throw new IllegalArgumentException("indexBytes must not be negative, but is " + indexBytes);
       }
+      if (replayBytes <= 0) {
+        throw new IllegalArgumentException("replayBytes must be positive, but is " + replayBytes);
+      }
     }
 
     /** Creates settings without a bound on the index. */
     public Settings(int segmentBytes, long retentionBytes, long cacheBytes) {
-      this(segmentBytes, retentionBytes, cacheBytes, Long.MAX_VALUE);
+      this(segmentBytes, retentionBytes, cacheBytes, Long.MAX_VALUE, DEFAULT_REPLAY_BYTES);
     }
 
     public Settings withIndexBytes(long byteCount) {
-      return new Settings(segmentBytes, retentionBytes, cacheBytes, byteCount);
+      return new Settings(segmentBytes, retentionBytes, cacheBytes, byteCount, replayBytes);
     }
   }
 

@@ -1,11 +1,10 @@
 package dev.dockslip.verification.chaos.scenario;
 
-import dev.dockslip.server.startup.AotCacheBuilder;
-import java.util.ArrayList;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.verification.chaos.run.CheckedRun;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
