@@ -46,7 +46,7 @@ were not measured alone. [Performance](../../docs/performance.md) has the curren
 
 On an idle machine, `af69339` then took 19.7 µs and 1,179 disk bytes. On another, `c5b6fb6` took 24.5 µs and 2,163
 bytes: checkpoints 2.1 instead of 1.1, reads in advance 1.9 instead of 1.4, and workers 15.8 instead of 13.1. It
-checkpoints four times as often, for [a shorter restart](startup.md#the-replay), which accounts for the bytes. We did
+checkpoints four times as often, for [a shorter restart](../startup.md#the-replay), which accounts for the bytes. We did
 not separate that from the other changes in between, or from the difference between the machines.
 
 The profile is now flat: JSON of events and emits 9%, followers' apply 10, checkpoints 8, the event loop 8, LZ4 6,
