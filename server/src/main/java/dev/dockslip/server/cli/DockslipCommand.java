@@ -6,6 +6,7 @@ import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
 import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.logging.JsonLogProvider;
+import dev.dockslip.server.startup.HeapPopulator;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -86,6 +87,7 @@ public final class DockslipCommand {
     if (isServer) {
       AsyncStandardError.install();
       JsonLogProvider.install();
+      HeapPopulator.startIfRequested();
     }
     // Building the other subcommands would prolong every restart of a node.
     int exitStatus =

@@ -9,6 +9,7 @@ import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.startup.HeapPopulator;
 import dev.dockslip.verification.chaos.application.ChaosApplication;
 import dev.dockslip.verification.chaos.fault.Gate;
 import dev.dockslip.verification.chaos.fault.TcpProxy;
@@ -78,6 +79,7 @@ final class NodeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--id " + nodeId + " must be from 1 to " + addresses.size());
     }
+    HeapPopulator.startIfRequested();
     ServerConfiguration configuration = ServerConfiguration.parse(createSettings(), Path.of(""));
     if (bootstraps) {
       DockslipServer.bootstrap(configuration);
