@@ -22,6 +22,7 @@ import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.ServiceSample;
@@ -67,6 +68,7 @@ public final class Node {
   private final EngineMetrics metrics = new EngineMetrics();
 
   private final AtomicInteger leaderCount = new AtomicInteger();
+  private final BackgroundBudget backgroundBudget;
   private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
 
   /** Whether this process has taken part in founding the cluster. */
@@ -118,6 +120,11 @@ public final class Node {
             environment,
             replication,
             this::listLedGroups);
+    backgroundBudget =
+        new BackgroundBudget(
+            environment.workerScheduler().getThreadCount(),
+            leaderCount::get,
+            environment.eventLoop().getNanoTime());
     callScheduler =
         new CallScheduler(
             application,
@@ -125,7 +132,7 @@ public final class Node {
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random(),
-            metrics,
+            backgroundBudget,
             settings.maxBufferBytes());
     archivedIntents = createArchivedIntentGate();
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
@@ -219,6 +226,7 @@ public final class Node {
     replication.setDiskReserveExhausted(shortages.isDiskReserveExhausted());
     partitions.tick(nowNanos, shortages, getMaxRowBytes());
     archivedIntents.tick(nowNanos, partitions.getPlacement());
+    backgroundBudget.tick(nowNanos);
     callScheduler.tick();
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos, shortages::findLowDiskIds);
@@ -256,6 +264,7 @@ public final class Node {
         environment,
         checkpointExecutor,
         leaderCount,
+        backgroundBudget,
         scanPermits,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,

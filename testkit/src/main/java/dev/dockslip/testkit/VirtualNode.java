@@ -14,6 +14,7 @@ import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
@@ -123,6 +124,8 @@ final class VirtualNode {
     this.process = process;
     replica = new MemoryReplica(log);
     EngineMetrics metrics = new EngineMetrics();
+    // Without input to delay, it needs no limit.
+    BackgroundBudget backgroundBudget = BackgroundBudget.createUnlimited();
     callScheduler =
         new CallScheduler(
             application,
@@ -130,7 +133,7 @@ final class VirtualNode {
             process,
             this::queueAttempt,
             new SplittableRandom(0),
-            metrics,
+            backgroundBudget,
             settings.maxBufferBytes());
 
     partition =
@@ -146,6 +149,7 @@ final class VirtualNode {
                 process,
                 process,
                 new AtomicInteger(),
+                backgroundBudget,
                 new Semaphore(1),
                 new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
                 callScheduler,

@@ -3,7 +3,7 @@ package dev.dockslip.engine.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
-import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.ServiceSample;
@@ -31,7 +31,7 @@ public final class CallScheduler {
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random,
-      EngineMetrics metrics,
+      BackgroundBudget backgroundBudget,
       long maxBufferBytes) {
     ResponseBudget.Pool responsePool = new ResponseBudget.Pool(maxBufferBytes / 4);
     this.network = network;
@@ -48,7 +48,13 @@ public final class CallScheduler {
                 queues.put(
                     name,
                     new ServiceQueue(
-                        service, network, eventLoop, transport, random, metrics, responsePool)));
+                        service,
+                        network,
+                        eventLoop,
+                        transport,
+                        random,
+                        backgroundBudget,
+                        responsePool)));
   }
 
   /** Starts the attempts of {@code call}, whose service the application must have. */

@@ -3,8 +3,7 @@ package dev.dockslip.engine.call;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.invocation.CallRequest;
-import dev.dockslip.engine.metrics.BacklogPacer;
-import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -48,9 +47,6 @@ final class ServiceQueue {
   /** The time for the transport to read the answers that have arrived during a stall. */
   private static final long STALL_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The calls per second that pacing always allows. */
-  static final double MIN_DRAIN_RATE = 1_000;
-
   /** A call that has waited longer is paced. */
   private static final long MAX_FRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -73,7 +69,7 @@ final class ServiceQueue {
   private final ServiceLimiter limiter;
   private final LiveCallOrder liveOrder;
   private final SlotReserve slotReserve;
-  private final BacklogPacer pacer;
+  private final BacklogAllowance backlogAllowance;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
   private final EventLoop eventLoop;
@@ -126,11 +122,11 @@ final class ServiceQueue {
       EventLoop eventLoop,
       ServiceTransport transport,
       RandomGenerator random,
-      EngineMetrics metrics,
+      BackgroundBudget backgroundBudget,
       ResponseBudget.Pool responsePool) {
     responseBudget = new ResponseBudget(responsePool);
     this.service = service;
-    pacer = new BacklogPacer(metrics, MIN_DRAIN_RATE, eventLoop.getNanoTime());
+    backlogAllowance = new BacklogAllowance(backgroundBudget, eventLoop.getNanoTime());
     limiter = new ServiceLimiter(service.policy());
     liveOrder = new LiveCallOrder(service.policy());
     slotReserve = new SlotReserve(service.policy());
@@ -152,7 +148,7 @@ final class ServiceQueue {
       return;
     }
     call.submitNanos = eventLoop.getNanoTime();
-    pacer.addTokens(call.newCallCount);
+    backlogAllowance.addCalls(call.newCallCount);
     long delayMillis =
         call.retryTime == 0
             ? 0
@@ -206,10 +202,7 @@ final class ServiceQueue {
 
   void tick() {
     long nowNanos = eventLoop.getNanoTime();
-    pacer.tick(nowNanos);
-    if (limiter.isCircuitOpen()) {
-      pacer.resetDrainRate();
-    }
+    backlogAllowance.tick(nowNanos, limiter.isCircuitOpen());
     expireAttempts(nowNanos);
     responseBudget.releaseResults(
         owner -> {
@@ -410,7 +403,7 @@ final class ServiceQueue {
         return false;
       } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
         return false;
-      } else if (isOld(call, nowNanos) && !pacer.hasToken(nowNanos)) {
+      } else if (isOld(call, nowNanos) && !backlogAllowance.allowsAttempt()) {
         return false;
       } else if (call.isAtMostOnce()) {
         // A crash makes each marked call unknown, so only as many as can soon be sent are marked.
@@ -478,7 +471,7 @@ final class ServiceQueue {
     limiter.acquireSlot(attempt);
     liveOrder.countAttempt(attempt, 1);
     slotReserve.countAttempt(attempt, 1);
-    pacer.takeToken();
+    backlogAllowance.countAttempt();
     AttemptMarker marker = attempt.call.marker;
     if (marker == null) {
       sendAttempt(attempt);
@@ -586,7 +579,7 @@ final class ServiceQueue {
       }
       case AttemptEvaluator.Retry(String reason, long delayMillis, boolean isRequested) -> {
         ambiguousCount++;
-        pacer.addTokens(1);
+        backlogAllowance.addCalls(1);
         call.lastFailure = reason;
         warnOfRetry(call);
         retryCall(call, delayMillis);

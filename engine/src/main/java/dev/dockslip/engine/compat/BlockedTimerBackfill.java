@@ -33,12 +33,8 @@ public final class BlockedTimerBackfill {
     pageSize = Math.min(maxPageSize, PAGE_KEY_COUNT);
   }
 
+  /** Requires that the header does not have the index yet. */
   public void indexNextPage() {
-    if (journal.getHeader().hasBlockedTimerIndex
-        || journal.isEntryFull()
-        || journal.isCongested()) {
-      return;
-    }
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(
         remainingTables.element().getPrefix(),

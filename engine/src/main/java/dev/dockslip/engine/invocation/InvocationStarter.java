@@ -138,15 +138,6 @@ public final class InvocationStarter {
     return null;
   }
 
-  /** Replaces a hint at or before {@code time} if its key's timers are due later. */
-  public void movePostponedHint(KeyId keyId, long time) {
-    KeyRow row = keys.load(keyId);
-    if (row.hintTime != 0 && row.hintTime <= time && row.data.getFirstDueTime() > time) {
-      timers.removeHint(row);
-      keys.save(row);
-    }
-  }
-
   private Execution startFirstTimer(KeyRow row, long inputWatermark) {
     Trigger timer = row.data.getFirstTimer().withInputWatermark(inputWatermark);
     return startInvocation(row, timer, Execution.Source.TIMER);

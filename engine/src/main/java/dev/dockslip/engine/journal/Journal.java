@@ -235,7 +235,11 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Returns whether the open entry must be proposed before another step starts. */
   public boolean isEntryFull() {
-    return operations.getSize() + reservedBytes >= limits.fullEntryBytes();
+    return getOpenEntryBytes() >= limits.fullEntryBytes();
+  }
+
+  public long getOpenEntryBytes() {
+    return operations.getSize() + reservedBytes;
   }
 
   public boolean hasOpenEntry() {

@@ -59,12 +59,6 @@ public final class PartitionHeader {
   /** After an outage, {@link #inputWatermark} does not advance until this time. */
   public long watermarkHoldEndTime;
 
-  /** The time up to which a high input rate counts as the resend after an outage. */
-  public long resendDeadline;
-
-  /** The invocations per second, as last sampled after that deadline. */
-  public long invocationRate;
-
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
@@ -166,8 +160,9 @@ public final class PartitionHeader {
       header.firstHintTime = reader.readVarint();
       header.inputWatermark = reader.readVarint();
       header.watermarkHoldEndTime = reader.readVarint();
-      header.resendDeadline = reader.readVarint();
-      header.invocationRate = reader.readVarint();
+      // Formats 1 to 3 have two more fields here, which are now 0.
+      var _ = reader.readVarint();
+      var _ = reader.readVarint();
       header.firstIdempotencyDay = reader.readVarint();
       header.recoveryId = reader.readVarintAsInt();
       header.areCallsSuspended = reader.readBoolean();
@@ -194,8 +189,8 @@ public final class PartitionHeader {
             .writeVarint(firstHintTime)
             .writeVarint(inputWatermark)
             .writeVarint(watermarkHoldEndTime)
-            .writeVarint(resendDeadline)
-            .writeVarint(invocationRate)
+            .writeVarint(0)
+            .writeVarint(0)
             .writeVarint(firstIdempotencyDay)
             .writeVarint(recoveryId)
             .writeBoolean(areCallsSuspended)

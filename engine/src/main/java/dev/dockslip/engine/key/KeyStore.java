@@ -175,7 +175,10 @@ public final class KeyStore {
       }
       watermark = Math.min(watermark, item.earliestTime());
     }
-    return Math.min(watermark, clients.getWatermark());
+    watermark = Math.min(watermark, clients.getArrivalWatermark());
+    return arrivals.hasInputBefore(row.id, watermark)
+        ? arrivals.findNextQueuedTime(row.id)
+        : watermark;
   }
 
   private InboxItem getInboxItem(KeyRow row, long sequence) {

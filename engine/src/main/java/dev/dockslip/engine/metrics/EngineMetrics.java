@@ -4,19 +4,12 @@ import dev.dockslip.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 
 /** What the partitions of one node have done since it started. Thread-safe. */
 public final class EngineMetrics {
-  /** An invocation with two calls takes three commits, and has a latency goal of 100 ms. */
-  private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private final LongAdder commitCount = new LongAdder();
-  private final LongAdder slowCommitCount = new LongAdder();
   private final AtomicLongArray invocationCounts =
       new AtomicLongArray(InvocationKind.values().length);
   private final AtomicLongArray refusalCounts = new AtomicLongArray(ErrorCode.values().length);
@@ -33,20 +26,6 @@ public final class EngineMetrics {
   /** Records the time from the arrival of a batch or single event until it was durable. */
   public void recordCommitLatency(long nanos) {
     commitLatencyListener.accept(nanos);
-    commitCount.increment();
-    if (nanos > SLOW_COMMIT_NANOS) {
-      slowCommitCount.increment();
-    }
-  }
-
-  /** Returns the calls of {@link #recordCommitLatency}. */
-  public long getCommitCount() {
-    return commitCount.sum();
-  }
-
-  /** Returns how many of them took so long that work on backlogs should yield. */
-  public long getSlowCommitCount() {
-    return slowCommitCount.sum();
   }
 
   public void addInvocations(InvocationKind kind, long count) {

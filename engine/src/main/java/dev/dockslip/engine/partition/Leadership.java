@@ -14,6 +14,7 @@ import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -285,6 +286,11 @@ final class Leadership implements LeaderHost {
   @Override
   public EngineMetrics getMetrics() {
     return services.metrics();
+  }
+
+  @Override
+  public BackgroundBudget getBackgroundBudget() {
+    return services.backgroundBudget();
   }
 
   @Override

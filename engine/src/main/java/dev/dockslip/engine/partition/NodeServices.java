@@ -6,6 +6,7 @@ import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.concurrent.Executor;
@@ -37,6 +38,7 @@ public record NodeServices(
     PartitionEnvironment environment,
     Executor serialExecutor,
     AtomicInteger leaderCount,
+    BackgroundBudget backgroundBudget,
     Semaphore scanPermits,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,

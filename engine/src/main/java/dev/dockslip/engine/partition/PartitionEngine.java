@@ -6,6 +6,7 @@ import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.scheduler.WorkClass;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.protocol.message.Request;
@@ -44,6 +45,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final Runnable wakeAction;
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
+  private volatile boolean hasObligations;
   private volatile @Nullable Long rowsFullSinceNanos;
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
@@ -157,6 +159,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     } else {
       postToLeader(leader -> leader.completeDetachedRun((Execution) run));
     }
+  }
+
+  @Override
+  public boolean hasObligations() {
+    return hasObligations;
   }
 
   @Override
@@ -307,12 +314,12 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   private void endRound() {
     isInRound = false;
-    boolean hasWork = !mailbox.isEmpty();
+    WorkClass readyClass = null;
     if (leadership != null) {
       PartitionProcessor leader = leadership.getLeader();
       leader.proposeEntry();
       leaderQueuedBytes = leader.getQueuedInputBytes();
-      hasWork |= leader.hasWork() && !getRows().isFull();
+      readyClass = getRows().isFull() ? null : leader.findReadyClass();
       nextRoundNanos = leader.getNextRoundNanos();
     }
     if (rows != null) {
@@ -324,7 +331,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       rowsFullSinceNanos = eventLoop.getNanoTime();
     }
     flushLoopActions();
-    if (hasWork) {
+    hasObligations = readyClass == WorkClass.OBLIGATION;
+    if (readyClass != null || !mailbox.isEmpty()) {
       wakeAction.run();
     }
   }

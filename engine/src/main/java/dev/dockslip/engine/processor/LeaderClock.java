@@ -2,7 +2,6 @@ package dev.dockslip.engine.processor;
 
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.replication.ClockBounds;
-import dev.dockslip.engine.scheduler.ResendDetector;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -18,7 +17,6 @@ public final class LeaderClock {
   private final PartitionHeader header;
   private final boolean hasPredecessor;
   private final long outageMillis;
-  private ResendDetector resendDetector;
   private long nanoTime;
   private long uncertainty;
 
@@ -27,7 +25,7 @@ public final class LeaderClock {
     this.header = header;
     long lastEntryTime = header.time;
     hasPredecessor = lastEntryTime != 0;
-    readTime();
+    update();
     // The last entry of an idle partition is older than its outage.
     outageMillis =
         hasPredecessor
@@ -36,22 +34,12 @@ public final class LeaderClock {
                 TimeUnit.NANOSECONDS.toMillis(host.getLeaderlessNanos())
                     + MAX_UNNOTICED_OUTAGE_MILLIS)
             : 0;
-    resendDetector = new ResendDetector(header, outageMillis);
   }
 
   /** Follows a pause that did not end the term. Returns whether it counts as an outage. */
   boolean recordPause(long pauseNanos) {
-    readTime();
-    long pauseMillis = TimeUnit.NANOSECONDS.toMillis(pauseNanos);
-    if (pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS) {
-      resendDetector = new ResendDetector(header, pauseMillis);
-    }
-    return pauseMillis >= MIN_OUTAGE_PAUSE_MILLIS;
-  }
-
-  void update() {
-    readTime();
-    resendDetector.update();
+    update();
+    return TimeUnit.NANOSECONDS.toMillis(pauseNanos) >= MIN_OUTAGE_PAUSE_MILLIS;
   }
 
   /** Returns a lower bound on the time that never decreases. */
@@ -96,11 +84,7 @@ public final class LeaderClock {
     return outageMillis;
   }
 
-  public ResendDetector getResendDetector() {
-    return resendDetector;
-  }
-
-  private void readTime() {
+  void update() {
     nanoTime = host.getNanoTime();
     ClockBounds bounds = host.getClockBounds();
     header.time = Math.max(header.time, bounds.getEarliestMillis(nanoTime));

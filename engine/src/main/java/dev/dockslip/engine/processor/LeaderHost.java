@@ -7,6 +7,7 @@ import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -98,8 +99,11 @@ public interface LeaderHost extends CallOwner {
 
   EngineMetrics getMetrics();
 
+  BackgroundBudget getBackgroundBudget();
+
   /** Records the time from the arrival of a batch or single event until it was durable. */
   default void recordCommitLatency(long nanos) {
     getMetrics().recordCommitLatency(nanos);
+    getBackgroundBudget().recordCommitLatency(nanos);
   }
 }

@@ -35,15 +35,15 @@ import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.scheduler.RunnableKeys;
-import dev.dockslip.engine.scheduler.WorkShares;
+import dev.dockslip.engine.scheduler.WorkClass;
+import dev.dockslip.engine.scheduler.WorkScheduler;
 import dev.dockslip.engine.timer.KnownClients;
-import dev.dockslip.engine.timer.OverdueTimers;
 import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +69,8 @@ public final class PartitionProcessor {
    */
   private static final long MAX_SHARED_QUEUE_DELAY_MILLIS = 500;
 
-  private static final int STEPS_PER_TURN = 64;
-
-  /** The lateness from which due timers get most of the partition's time, which delays input. */
-  private static final long PRIORITY_LATENESS_MILLIS = 1000;
+  /** Admission pauses at this many owed runs, so that inboxes drain under any load. */
+  private static final int MAX_OWED_RUN_COUNT = 128;
 
   private static final int ROW_BYTES_PER_RECORD_INDEX_BYTE = 32;
   private static final long BUSY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -97,20 +95,10 @@ public final class PartitionProcessor {
   private final QueuedArrivals arrivals;
   private final Subscriptions subscriptions;
   private final RequestRouter router;
-  private final WorkShares.Share dueTimerShare;
-  private final WorkShares shares;
-
-  /** The shares while only the detached runs that are reserved for timers are left. */
-  private final WorkShares timerShares;
-
-  /** The shares while a shortage stops the handlers. Admission then refuses every input. */
-  private final WorkShares shortageShares;
-
   private final PartitionQuota partitionQuota;
-  private final WorkShares housekeeping;
-  private OverdueTimers overdueTimers;
+  private final WorkScheduler scheduler;
 
-  /** Sampled once per round, so that a step is taken from the shares that selected it. */
+  /** Sampled once per round. Admission then refuses every input. */
   private boolean areHandlersStopped;
 
   private int roundStepCount;
@@ -196,69 +184,10 @@ public final class PartitionProcessor {
                 deadLetters,
                 streams),
             this::getStatus);
-    overdueTimers = new OverdueTimers(context, timers, starter);
-    ProducerExpiry producerExpiry = new ProducerExpiry(context, producers);
-    housekeeping =
-        new WorkShares(
-            List.of(
-                WorkShares.Share.ofHousekeeping(
-                    recorder::hasQueuedResults, recorder::recordQueuedResults),
-                WorkShares.Share.ofHousekeeping(streams::needsTrimming, streams::trimStreams),
-                WorkShares.Share.ofHousekeeping(
-                    producers::hasSettledResults, producers::deleteSettledResults),
-                WorkShares.Share.ofHousekeeping(
-                    producerExpiry::isDue, producerExpiry::scanNextPage)));
-    WorkShares.Share urgentKeyShare =
-        new WorkShares.Share(
-            2 * STEPS_PER_TURN,
-            runQueue::hasUrgentKeys,
-            () -> starter.startWaitingInput(runQueue.removeFirstUrgent()));
-    dueTimerShare = createTimerShare(timers::getCurrentCursor);
-    WorkShares.Share waitingTimerShare = createTimerShare(timers::getWaitingCursor);
-    WorkShares.Share timeoutShare =
-        new WorkShares.Share(
-            STEPS_PER_TURN, calls.timeouts()::hasDueTimeout, calls.timeouts()::handleNextTimeout);
-    WorkShares.Share housekeepingShare =
-        new WorkShares.Share(2, housekeeping::selectShare, housekeeping::runStep);
-    shortageShares =
-        new WorkShares(
-            List.of(
-                new WorkShares.Share(STEPS_PER_TURN, admission::hasWork, admission::admitNext),
-                housekeepingShare));
-    timerShares =
-        new WorkShares(
-            List.of(
-                urgentKeyShare, dueTimerShare, waitingTimerShare, timeoutShare, housekeepingShare));
-    // Admission pauses while it owes runs, so that the inboxes of runnable keys drain under any
-    // load.
-    shares =
-        new WorkShares(
-            List.of(
-                new WorkShares.Share(
-                    2 * STEPS_PER_TURN,
-                    () -> !runQueue.isEmpty(),
-                    () -> starter.startWaitingInput(runQueue.removeFirst())),
-                new WorkShares.Share(
-                    2 * STEPS_PER_TURN,
-                    runQueue::hasExpeditedKeys,
-                    () -> starter.startWaitingInput(runQueue.removeFirstExpedited())),
-                new WorkShares.Share(
-                    STEPS_PER_TURN,
-                    () -> runQueue.getOwedRunCount() < 2 * STEPS_PER_TURN && admission.hasWork(),
-                    admission::admitNext),
-                urgentKeyShare,
-                dueTimerShare,
-                waitingTimerShare,
-                timeoutShare,
-                housekeepingShare,
-                new WorkShares.Share(
-                    256, () -> overdueTimers.needsCounting(), () -> overdueTimers.countNext()),
-                new WorkShares.Share(
-                    32, () -> overdueTimers.canFire(), () -> overdueTimers.fireNext()),
-                new WorkShares.Share(
-                    32,
-                    () -> !admission.hasWork() && overdueTimers.canPreload(),
-                    () -> overdueTimers.preloadNext())));
+    // A round's two bounds have the same cost.
+    double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();
+    scheduler = new WorkScheduler(nanosPerByte, clock.getNanoTime());
+    addWorkSources();
     lastTickNanos = clock.getNanoTime();
 
     nextSampleNanos = lastTickNanos;
@@ -288,7 +217,6 @@ public final class PartitionProcessor {
     clients.recordPause(endNanos - startNanos);
     if (isOutage) {
       timers.reopenCursors();
-      overdueTimers = new OverdueTimers(context, timers, starter);
     }
     for (Execution run : runQueue.getDetachedRuns()) {
       if (run.startNanos != null) {
@@ -312,13 +240,9 @@ public final class PartitionProcessor {
     keyLoader.startBatch();
     roundStepCount = 0;
     areHandlersStopped = partitionQuota.areHandlersStopped();
-    boolean areTimersLate =
-        timers.getCurrentCursor().getFirstTime() <= handledTime - PRIORITY_LATENESS_MILLIS;
-    shares.setPriorityShare(areTimersLate ? dueTimerShare : null);
-    timerShares.setPriorityShare(areTimersLate ? dueTimerShare : null);
-    shares.advanceTime(clock.getNanoTime());
-    timerShares.advanceTime(clock.getNanoTime());
-    shortageShares.advanceTime(clock.getNanoTime());
+    scheduler.beginRound(
+        handledTime - timers.getCurrentCursor().getFirstTime(),
+        context.host().getBackgroundBudget().getPartitionShare());
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime(), handledNanos);
     }
@@ -326,9 +250,9 @@ public final class PartitionProcessor {
 
   /** Returns the round's next run, or null if the round is over. */
   public @Nullable Execution startNextRun() {
-    for (WorkShares selected; !isRoundFull() && (selected = selectShare()) != null; ) {
+    while (selectStep()) {
       roundStepCount++;
-      Execution run = selected.runStep();
+      Execution run = scheduler.runStep();
       if (run != null) {
         quarantine.prepareRun(run);
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
@@ -366,9 +290,17 @@ public final class PartitionProcessor {
     }
   }
 
-  /** Returns whether another round could start a run at once. */
-  public boolean hasWork() {
-    return selectShare() != null;
+  /** Returns the most urgent class of which another round could take a step at once, or null. */
+  public @Nullable WorkClass findReadyClass() {
+    return journal.isCongested() ? null : scheduler.findReadyClass();
+  }
+
+  /**
+   * Runs {@code page} in the maintenance class whenever {@code hasWork}, until the term ends. Each
+   * page is one step, which must be bounded in time and bytes.
+   */
+  public void addMaintenance(BooleanSupplier hasWork, Runnable page) {
+    scheduler.addPagedSource(WorkClass.MAINTENANCE, hasWork, page);
   }
 
   /** Returns whether the open entry is so large that it should be proposed before it grows. */
@@ -388,7 +320,9 @@ public final class PartitionProcessor {
   /** Returns the time from the last round until a timer, a timeout or a retry may be due. */
   public long getIdleNanos() {
     boolean isWaiting =
-        runQueue.hasHeldKeys() || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
+        runQueue.hasHeldKeys()
+            || scheduler.isBackgroundThrottled()
+            || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
     long timerDelayNanos =
         TimeUnit.MILLISECONDS.toNanos(
             Math.min(timers.getFirstHintTime(), calls.timeouts().getFirstTime()) - clock.getTime());
@@ -417,45 +351,83 @@ public final class PartitionProcessor {
     context.host().getMetrics().removeLeaderSample(context.partition());
   }
 
-  private WorkShares.Share createTimerShare(Supplier<TimerIndex.Cursor> cursor) {
-    return new WorkShares.Share(
-        STEPS_PER_TURN, () -> cursor.get().hasHint(), () -> starter.startTimer(cursor.get()));
+  private void addWorkSources() {
+    addTimerSource(WorkClass.OBLIGATION, timers::getCurrentCursor, this::canStartTimerRun);
+    addTimerSource(WorkClass.OBLIGATION, timers::getWaitingCursor, this::canStartTimerRun);
+    scheduler.addSource(
+        WorkClass.OBLIGATION,
+        () -> runQueue.hasUrgentKeys() && canStartTimerRun(),
+        () -> starter.startWaitingInput(runQueue.removeFirstUrgent()));
+    scheduler.addSource(
+        WorkClass.OBLIGATION,
+        () -> runQueue.hasExpeditedKeys() && canStartRun(),
+        () -> starter.startWaitingInput(runQueue.removeFirstExpedited()));
+    scheduler.addSource(
+        WorkClass.OBLIGATION,
+        () -> calls.timeouts().hasDueTimeout() && canStartTimerRun(),
+        calls.timeouts()::handleNextTimeout);
+    scheduler.addPagedSource(
+        WorkClass.OBLIGATION, recorder::hasQueuedResults, recorder::recordQueuedResults);
+
+    Supplier<@Nullable Execution> inboxStep =
+        () -> starter.startWaitingInput(runQueue.removeFirst());
+    scheduler.addSource(
+        WorkClass.ADMISSION,
+        () ->
+            runQueue.canDetachRun()
+                && (areHandlersStopped || runQueue.getOwedRunCount() < MAX_OWED_RUN_COUNT)
+                && admission.hasWork(),
+        admission::admitNext);
+    scheduler.addSource(
+        WorkClass.ADMISSION,
+        () -> runQueue.getOwedRunCount() > 0 && !runQueue.isEmpty() && canStartRun(),
+        inboxStep);
+
+    scheduler.addSource(WorkClass.BACKLOG, () -> !runQueue.isEmpty() && canStartRun(), inboxStep);
+    addTimerSource(WorkClass.BACKLOG, timers::getOverdueCursor, this::canStartRun);
+
+    ProducerExpiry producerExpiry = new ProducerExpiry(context, producers);
+    addMaintenance(streams::needsTrimming, streams::trimStreams);
+    addMaintenance(producers::hasSettledResults, producers::deleteSettledResults);
+    addMaintenance(producerExpiry::isDue, producerExpiry::scanNextPage);
+    addMaintenance(() -> !journal.getHeader().hasBlockedTimerIndex, timers::backfillBlockedTimers);
+  }
+
+  private void addTimerSource(
+      WorkClass workClass, Supplier<TimerIndex.Cursor> cursor, BooleanSupplier canStart) {
+    scheduler.addSource(
+        workClass,
+        () -> canStart.getAsBoolean() && cursor.get().hasHint(),
+        () -> starter.startTimer(cursor.get()));
+  }
+
+  private boolean canStartRun() {
+    return !areHandlersStopped && runQueue.canDetachRun();
+  }
+
+  /** Some detached runs are reserved for timers. */
+  private boolean canStartTimerRun() {
+    return !areHandlersStopped && (runQueue.canDetachRun() || runQueue.canDetachReservedRun());
   }
 
   private InputOutcomes getOutcomes(Trigger.Event event) {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
   }
 
-  /**
-   * Returns the shares that have selected the next step, or null if there is none. Other threads
-   * change the memory budgets, so a second call may choose other shares.
-   */
-  private @Nullable WorkShares selectShare() {
-    WorkShares activeShares = getActiveShares();
-    return !journal.isCongested() && activeShares.selectShare() ? activeShares : null;
-  }
-
-  private WorkShares getActiveShares() {
-    if (areHandlersStopped) {
-      return runQueue.canDetachRun() ? shortageShares : housekeeping;
-    }
-    if (runQueue.canDetachRun()) {
-      return shares;
-    }
-    return runQueue.canDetachReservedRun() ? timerShares : housekeeping;
-  }
-
-  private boolean isRoundFull() {
-    return roundStepCount >= context.limits().maxRoundStepCount()
-        || isEntryFull()
-        || (roundStepCount > 0
-            && context.host().getNanoTime() - clock.getNanoTime() >= MAX_ROUND_NANOS);
+  /** Charges the previous step, and returns whether the round has a further one. */
+  private boolean selectStep() {
+    long nowNanos = context.host().getNanoTime();
+    scheduler.recordUsage(nowNanos, journal.getOpenEntryBytes());
+    boolean isRoundFull =
+        roundStepCount >= context.limits().maxRoundStepCount()
+            || isEntryFull()
+            || (roundStepCount > 0 && nowNanos - clock.getNanoTime() >= MAX_ROUND_NANOS);
+    return !isRoundFull && !journal.isCongested() && scheduler.selectStep();
   }
 
   private void tick(long nowNanos, long handledNanos) {
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
-    overdueTimers.tick(nowNanos);
     recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

@@ -19,6 +19,11 @@ public interface WorkerScheduler {
    */
   Runnable register(PartitionWorker worker);
 
+  /** Returns how many partitions can run at the same time. */
+  default int getThreadCount() {
+    return 1;
+  }
+
   /**
    * Runs any number of the steps of {@code task} on a spare thread. The default has no such thread.
    *

@@ -101,6 +101,7 @@ public final class KnownClients {
   private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
   private long handledTime;
   private long releaseTime;
+  private long arrivalWatermark;
   private long requestedTime;
   private long pausedNanos;
   private boolean isAnyClientLagging;
@@ -140,6 +141,11 @@ public final class KnownClients {
   /** Returns the time before which no input is still to be admitted, as of this round. */
   public long getWatermark() {
     return header.inputWatermark;
+  }
+
+  /** Like {@link #getWatermark}, but ignores the partition's queue, which is known by key. */
+  public long getArrivalWatermark() {
+    return arrivalWatermark;
   }
 
   /**
@@ -205,7 +211,7 @@ public final class KnownClients {
     handledTime = newHandledTime;
     releaseTime = handledTime;
     isAnyClientLagging = false;
-    long watermark = Math.min(Math.min(handledTime, queuedTime), getHeldWatermark());
+    long watermark = Math.min(handledTime, getHeldWatermark());
     for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
       Client client = clients.next();
       long silentMillis =
@@ -232,7 +238,8 @@ public final class KnownClients {
       releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
       watermark = Math.min(watermark, Math.min(client.acceptedTime, client.delayedTime));
     }
-    header.inputWatermark = watermark;
+    arrivalWatermark = watermark;
+    header.inputWatermark = Math.min(watermark, queuedTime);
   }
 
   /**

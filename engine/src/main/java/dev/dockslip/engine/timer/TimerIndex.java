@@ -86,13 +86,8 @@ public final class TimerIndex {
     openCursors(Math.min(getFirstHintTime(), scannedTime));
   }
 
-  Cursor getOverdueCursor() {
+  public Cursor getOverdueCursor() {
     return overdueCursor;
-  }
-
-  /** Returns another cursor over the overdue hints, whose progress is not saved. */
-  Cursor createOverdueLookahead() {
-    return new Cursor(overdueCursor.nextTime, overdueCursor.lastTime);
   }
 
   public Cursor getCurrentCursor() {
@@ -144,7 +139,7 @@ public final class TimerIndex {
   }
 
   /** Continues to index the timers that were already blocked in format 1. */
-  void backfillBlockedTimers() {
+  public void backfillBlockedTimers() {
     backfill.indexNextPage();
   }
 
@@ -205,7 +200,7 @@ public final class TimerIndex {
 
   /** Reads the hints of a time range in order, a page at a time. */
   public sealed class Cursor permits WaitingCursor {
-    final long lastTime;
+    private final long lastTime;
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
     int hintCount;
     private byte[] nextKey;
@@ -233,7 +228,7 @@ public final class TimerIndex {
         return false;
       }
       if (clients.pollLookup(getLookup())) {
-        return hasLoadedHintUpTo(horizon);
+        return pollPageLoaded();
       }
       // The next query covers these pages too, so a storm does not take a round trip per page.
       while (hintCount < MAX_PAGE_COUNT * pageSize
@@ -244,10 +239,7 @@ public final class TimerIndex {
       return false;
     }
 
-    boolean hasLoadedHintUpTo(long time) {
-      if (!hasHintUpTo(time)) {
-        return false;
-      }
+    private boolean pollPageLoaded() {
       if (pageKeys == null) {
         pages.element().hints().forEach(hint -> keyLoader.addKey(hint.keyId()));
         pageKeys = keyLoader.getOpenBatch();
@@ -255,7 +247,7 @@ public final class TimerIndex {
       return pageKeys.pollLoaded();
     }
 
-    boolean hasHintUpTo(long time) {
+    private boolean hasHintUpTo(long time) {
       return !pages.isEmpty() || addPage(time);
     }
 

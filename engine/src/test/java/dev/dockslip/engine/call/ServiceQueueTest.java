@@ -6,8 +6,8 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.invocation.CallRequest;
-import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
@@ -44,7 +44,8 @@ class ServiceQueueTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<AttemptResult> results = new ArrayList<>();
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
-  private final EngineMetrics metrics = new EngineMetrics();
+  private final BackgroundBudget backgroundBudget =
+      new BackgroundBudget(/* workerThreadCount= */ 2, () -> 2, /* nowNanos= */ 0);
   private final Host host = new Host();
   private final PermitIssuer issuer = new PermitIssuer("service", host);
   private final ResponseBudget.Pool responsePool = new ResponseBudget.Pool(64 << 20);
@@ -356,7 +357,7 @@ class ServiceQueueTest {
   void drainsABacklogAtTheMinimumRateWhileCommitsAreSlowAndFasterAfterwards() {
     createBacklog(50_000);
 
-    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 0)).isBetween(950, 1_050);
+    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 0)).isBetween(1_200, 1_300);
     advanceClock(5_000);
     assertThat(results).hasSize(50_000);
   }
@@ -365,7 +366,7 @@ class ServiceQueueTest {
   void pacesOnlyTheCallsBeyondTheRateOfNewOnes() {
     createBacklog(50_000);
 
-    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 100)).isBetween(10_900, 11_100);
+    assertThat(countResultsDuringSlowCommits(/* newCallsPerTick= */ 100)).isBetween(11_150, 11_350);
   }
 
   @Test
@@ -450,7 +451,8 @@ class ServiceQueueTest {
   private int countResultsDuringSlowCommits(int newCallsPerTick) {
     int startCount = results.size();
     for (int tickCount = 0; tickCount < 100; tickCount++) {
-      metrics.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(50));
+      backgroundBudget.recordCommitLatency(/* nanos= */ 0);
+      backgroundBudget.recordCommitLatency(TimeUnit.MILLISECONDS.toNanos(50));
       submitCalls(newCallsPerTick, false);
       advanceClock(10);
     }
@@ -462,7 +464,7 @@ class ServiceQueueTest {
     service = new Application.ServiceBinding("service", endpoint, policy);
 
     return new ServiceQueue(
-        service, host, host, host, new SplittableRandom(1), metrics, responsePool);
+        service, host, host, host, new SplittableRandom(1), backgroundBudget, responsePool);
   }
 
   private void submitCalls(int count, boolean isBacklog) {
@@ -493,6 +495,7 @@ class ServiceQueueTest {
       }
       nowMillis += 10;
       issuer.tick(host.getNanoTime());
+      backgroundBudget.tick(host.getNanoTime());
       queue.tick();
     }
   }

@@ -18,6 +18,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
@@ -40,6 +41,8 @@ public final class LeaderFixture {
   public final List<LogScan> prefetchedScans = new ArrayList<>();
   public final List<LogScan> startedScans = new ArrayList<>();
   public final EngineMetrics metrics = new EngineMetrics();
+  public final BackgroundBudget backgroundBudget =
+      new BackgroundBudget(/* workerThreadCount= */ 1, () -> 1, /* nowNanos= */ 0);
   final List<Runnable> loadCompletions = new ArrayList<>();
   public final List<Response> responses = new ArrayList<>();
   public final Map<MemoryUse, MemoryAccount> firstAccountsByUse = new EnumMap<>(MemoryUse.class);
@@ -92,7 +95,7 @@ public final class LeaderFixture {
   public void runUntilIdle(PartitionProcessor leader) {
     do {
       runRound(leader);
-    } while (leader.hasWork());
+    } while (leader.findReadyClass() != null);
   }
 
   public void requestJournal(PartitionProcessor leader, String key) {
@@ -256,6 +259,11 @@ public final class LeaderFixture {
     @Override
     public EngineMetrics getMetrics() {
       return metrics;
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+      return backgroundBudget;
     }
 
     @Override

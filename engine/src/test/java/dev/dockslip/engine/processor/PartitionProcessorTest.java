@@ -118,7 +118,7 @@ class PartitionProcessorTest {
     fixture.submitEvent(leader, "live", "id", new byte[1]);
     int roundCount = 0;
     int liveRound = 0;
-    while (leader.hasWork()) {
+    while (leader.findReadyClass() != null) {
       roundCount++;
       leader.beginRound(fixture.nowNanos);
       Execution run = leader.startNextRun();

@@ -1,109 +1,85 @@
 package dev.dockslip.engine.timer;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
-import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Most of the node's commits are slow, so a storm drains at its minimum rate. */
+/** A new leader finds overdue timers that need 4 s of its time. */
 class OverdueTimersTest {
-  private static final int STORM_SIZE = 40_000;
-  private static final int ROUNDS_PER_SECOND = 100;
-  private static final int EVENTS_PER_SECOND = 2000;
-  private static final int SLOW_COMMITS_PER_ROUND = 100;
-  private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int TIMER_COUNT = 40_000;
+  private static final long RUN_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int RUNS_PER_SECOND = 10_000;
   private static final Duration OUTAGE = Duration.ofMinutes(1);
   private static final byte[] ARMING_EVENT = {1};
-  private static final byte[] RESENT_EVENT = {0};
+  private static final byte[] OTHER_EVENT = {0};
 
   private final LeaderFixture fixture = new LeaderFixture();
-  private final List<Long> firingNanos = new ArrayList<>();
   private PartitionProcessor leader = fixture.createLeader(new Handler());
+  private int firingCount;
   private int eventCount;
 
-  /** Each rate is 170,000 / (18 - startSeconds), over the rounds in which timers fire. */
-  @ParameterizedTest
-  @CsvSource({"0, 2, 10625", "3, 8, 17000", "20, 8, 17000"})
-  void minDrainRateIsFixedByTheStartTime(int resendSeconds, double startSeconds, double drainRate) {
-    long electionNanos = electLeaderAfterOutage();
-
-    runRounds(resendSeconds, EVENTS_PER_SECOND, RESENT_EVENT);
-    runRounds(20 - resendSeconds, /* eventRate= */ 0, RESENT_EVENT);
-
-    assertThat(firingNanos).hasSize(STORM_SIZE);
-    assertThat((firingNanos.getFirst() - electionNanos) / 1e9)
-        .isCloseTo(startSeconds, within(0.05));
-    assertThat(computeMedianFiringsPerRound())
-        .isCloseTo(drainRate / ROUNDS_PER_SECOND, within(1.0));
-    assertThat((firingNanos.getLast() - firingNanos.getFirst()) / 1e9)
-        .as("seconds from the first firing to the last")
-        .isLessThanOrEqualTo(STORM_SIZE / drainRate);
+  @BeforeEach
+  void electLeaderAfterOutage() {
+    for (int index = 0; index < TIMER_COUNT; index++) {
+      fixture.submitEvent(leader, "key" + index, "id", ARMING_EVENT);
+      if (index % 100 == 99) {
+        fixture.runUntilIdle(leader);
+      }
+    }
+    fixture.leaderlessNanos = OUTAGE.toNanos();
+    fixture.nowNanos += OUTAGE.toNanos();
+    leader = fixture.createLeader(new Handler());
   }
 
   @Test
-  void lateResendInterruptsTheDrainAndRaisesItsRate() {
-    long electionNanos = electLeaderAfterOutage();
-    runRounds(/* seconds= */ 5, /* eventRate= */ 0, RESENT_EVENT);
-    runRounds(/* seconds= */ 1, EVENTS_PER_SECOND, RESENT_EVENT);
-    int earlyFiringCount = firingNanos.size();
-    firingNanos.clear();
+  void overdueTimersGetAllSpareTimeAtOnce() {
+    runFor(Duration.ofMillis(4100), /* areCommitsDelayed= */ false);
 
-    runRounds(/* seconds= */ 14, /* eventRate= */ 0, RESENT_EVENT);
-
-    assertThat(earlyFiringCount).isPositive();
-    assertThat(firingNanos).hasSize(STORM_SIZE - earlyFiringCount);
-    assertThat((firingNanos.getFirst() - electionNanos) / 1e9).isCloseTo(8, within(0.05));
-    assertThat(computeMedianFiringsPerRound()).isCloseTo(17_000.0 / ROUNDS_PER_SECOND, within(1.0));
+    assertThat(firingCount).isEqualTo(TIMER_COUNT);
   }
 
-  /** Arms a storm that becomes overdue in an outage. Returns the nano time of the election. */
-  private long electLeaderAfterOutage() {
-    runRounds(STORM_SIZE / EVENTS_PER_SECOND, EVENTS_PER_SECOND, ARMING_EVENT);
-    runRounds(/* seconds= */ 2, /* eventRate= */ 0, ARMING_EVENT);
-    fixture.leaderlessNanos = OUTAGE.toNanos();
-    fixture.nowNanos += OUTAGE.toNanos();
-    long electionNanos = fixture.nowNanos;
-    leader = fixture.createLeader(new Handler());
-    return electionNanos;
+  @Test
+  void overdueTimersKeepAFloorWhileTheNodesInputIsDelayed() {
+    runFor(Duration.ofSeconds(1), /* areCommitsDelayed= */ true);
+    firingCount = 0;
+    runFor(Duration.ofSeconds(4), /* areCommitsDelayed= */ true);
+    assertThat(firingCount).isCloseTo(4 * RUNS_PER_SECOND / 8, withinPercentage(10));
+
+    runFor(Duration.ofSeconds(5), /* areCommitsDelayed= */ false);
+    assertThat(fixture.metrics.getLeaderSamples().getFirst().status().timerLagMillis()).isZero();
   }
 
-  private double computeMedianFiringsPerRound() {
-    List<Long> counts =
-        firingNanos.stream().collect(groupingBy(nanos -> nanos, counting())).values().stream()
-            .sorted()
-            .toList();
-    return counts.get(counts.size() / 2).doubleValue();
+  @Test
+  void resentInputGetsMostOfTheTimeAndStarvesNoOverdueTimer() {
+    for (int index = 0; index < 9_000; index++) {
+      fixture.submitEvent(leader, "other" + index, "id", OTHER_EVENT);
+    }
+
+    runFor(Duration.ofMillis(900), /* areCommitsDelayed= */ false);
+
+    assertThat(eventCount).isCloseTo(8_000, withinPercentage(5));
+    assertThat(firingCount).isCloseTo(1_000, withinPercentage(25));
   }
 
-  private void runRounds(int seconds, int eventRate, byte[] event) {
-    for (int round = 0; round < seconds * ROUNDS_PER_SECOND; round++) {
-      fixture.nowNanos += SECOND_NANOS / ROUNDS_PER_SECOND;
-      for (int count = 0; count < SLOW_COMMITS_PER_ROUND; count++) {
-        fixture.metrics.recordCommitLatency(SECOND_NANOS);
+  private void runFor(Duration duration, boolean areCommitsDelayed) {
+    for (long endNanos = fixture.nowNanos + duration.toNanos(); fixture.nowNanos < endNanos; ) {
+      fixture.runRound(leader);
+      fixture.nowNanos += leader.findReadyClass() == null ? TICK_NANOS : 0;
+      if (areCommitsDelayed) {
+        fixture.backgroundBudget.recordCommitLatency(/* nanos= */ 0);
+        fixture.backgroundBudget.recordCommitLatency(TimeUnit.SECONDS.toNanos(1));
       }
-      for (int count = 0; count < eventRate / ROUNDS_PER_SECOND; count++) {
-        fixture.submitEvent(leader, "key" + eventCount++, "id", event);
-      }
-      leader.beginRound(fixture.nowNanos);
-      for (Execution run = leader.startNextRun(); run != null; run = leader.startNextRun()) {
-        run.execute();
-        leader.completeRun(run);
-      }
-      fixture.finishRound(leader);
+      fixture.backgroundBudget.tick(fixture.nowNanos);
     }
   }
 
@@ -112,12 +88,16 @@ class OverdueTimersTest {
     public void onEvent(Context context, byte[] event) {
       if (event[0] == ARMING_EVENT[0]) {
         context.timers().set("check-in", OUTAGE);
+      } else {
+        eventCount++;
+        fixture.nowNanos += RUN_NANOS;
       }
     }
 
     @Override
     public void onTimer(Context context, FiredTimer timer) {
-      firingNanos.add(fixture.nowNanos);
+      firingCount++;
+      fixture.nowNanos += RUN_NANOS;
     }
   }
 }

@@ -194,7 +194,7 @@ class TimerOrderTest {
   void timerStartsWhileInputsHoldAllDetachedRuns() {
     processEvent("driver", "arm");
     submitBacklog(2 * EngineLimits.DEFAULT.maxDetachedRunCount());
-    while (leader.hasWork()) {
+    while (leader.findReadyClass() != null) {
       leader.beginRound(fixture.nowNanos);
       for (Execution run; (run = leader.startNextRun()) != null; ) {
         leader.detachRun(run);

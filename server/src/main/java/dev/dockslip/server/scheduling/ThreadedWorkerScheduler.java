@@ -58,8 +58,10 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
           Thread.ofPlatform().name("decoder").daemon().factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
-  private final RunQueue<Partition> runQueue = new RunQueue<>();
+  private final RunQueue<Partition> runQueue =
+      new RunQueue<>(partition -> partition.worker.hasObligations(), System::nanoTime);
   private final SlowRunPredictor predictor = new SlowRunPredictor();
+  private final int threadCount;
   private final Duration handlerTimeout;
   private final Watchdog watchdog;
   private final IsolatedPool blockingPool;
@@ -70,6 +72,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   public ThreadedWorkerScheduler(
       int threadCount, Duration handlerTimeout, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
+    this.threadCount = threadCount;
     this.handlerTimeout = handlerTimeout;
     watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
     blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
@@ -84,6 +87,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   /** Returns the run whose handler is the caller, or null on any other thread. */
   public static @Nullable HandlerRun findCurrentRun() {
     return RunMonitor.findCurrentRun();
+  }
+
+  @Override
+  public int getThreadCount() {
+    return threadCount;
   }
 
   @Override

@@ -1,0 +1,18 @@
+package dev.dockslip.engine.scheduler;
+
+/** The classes among which a {@link WorkScheduler} divides a partition's time and log. */
+public enum WorkClass {
+  /** Work with a deadline: due timers, call timeouts, and the results of calls and runs. */
+  OBLIGATION,
+  /** New input, and the runs that it owes to the inboxes. */
+  ADMISSION,
+  /** Inboxes, and the timers that are overdue from an outage. */
+  BACKLOG,
+  /** Paged work on stored data. */
+  MAINTENANCE;
+
+  /** Returns whether the class is limited by the node's {@link BackgroundBudget}. */
+  boolean isBackground() {
+    return this == BACKLOG || this == MAINTENANCE;
+  }
+}
