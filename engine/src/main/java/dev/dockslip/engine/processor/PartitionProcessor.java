@@ -250,8 +250,16 @@ public final class PartitionProcessor {
 
   /** Returns the round's next run, or null if the round is over. */
   public @Nullable Execution startNextRun() {
-    while (selectStep()) {
+    while (allowsStep()) {
       roundStepCount++;
+      if (recorder.hasQueuedResults()) {
+        // No class pays for this, or the others would get every detached run that it frees.
+        recorder.recordQueuedResults();
+        continue;
+      }
+      if (!scheduler.selectStep()) {
+        break;
+      }
       Execution run = scheduler.runStep();
       if (run != null) {
         quarantine.prepareRun(run);
@@ -292,7 +300,10 @@ public final class PartitionProcessor {
 
   /** Returns the most urgent class of which another round could take a step at once, or null. */
   public @Nullable WorkClass findReadyClass() {
-    return journal.isCongested() ? null : scheduler.findReadyClass();
+    if (journal.isCongested()) {
+      return null;
+    }
+    return recorder.hasQueuedResults() ? WorkClass.OBLIGATION : scheduler.findReadyClass();
   }
 
   /**
@@ -366,8 +377,6 @@ public final class PartitionProcessor {
         WorkClass.OBLIGATION,
         () -> calls.timeouts().hasDueTimeout() && canStartTimerRun(),
         calls.timeouts()::handleNextTimeout);
-    scheduler.addPagedSource(
-        WorkClass.OBLIGATION, recorder::hasQueuedResults, recorder::recordQueuedResults);
 
     Supplier<@Nullable Execution> inboxStep =
         () -> starter.startWaitingInput(runQueue.removeFirst());
@@ -414,15 +423,15 @@ public final class PartitionProcessor {
     return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
   }
 
-  /** Charges the previous step, and returns whether the round has a further one. */
-  private boolean selectStep() {
+  /** Charges the previous step, and returns whether the round has room for another. */
+  private boolean allowsStep() {
     long nowNanos = context.host().getNanoTime();
     scheduler.recordUsage(nowNanos, journal.getOpenEntryBytes());
     boolean isRoundFull =
         roundStepCount >= context.limits().maxRoundStepCount()
             || isEntryFull()
             || (roundStepCount > 0 && nowNanos - clock.getNanoTime() >= MAX_ROUND_NANOS);
-    return !isRoundFull && !journal.isCongested() && scheduler.selectStep();
+    return !isRoundFull && !journal.isCongested();
   }
 
   private void tick(long nowNanos, long handledNanos) {

@@ -2,7 +2,7 @@ package dev.dockslip.engine.scheduler;
 
 /** The classes among which a {@link WorkScheduler} divides a partition's time and log. */
 public enum WorkClass {
-  /** Work with a deadline: due timers, call timeouts, and the results of calls and runs. */
+  /** Work with a deadline: due timers, call timeouts, and the results of calls. */
   OBLIGATION,
   /** New input, and the runs that it owes to the inboxes. */
   ADMISSION,
