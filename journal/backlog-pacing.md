@@ -1,5 +1,7 @@
 # Draining a backlog of calls
 
+The pacer that this entry describes was replaced by [one budget per node](work-classes.md).
+
 ## Problem
 
 In `service-outage`, 100,000 keys wait for a service while other keys must keep a p99 of 100 ms.

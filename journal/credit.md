@@ -107,7 +107,7 @@ The release already begins to collapse while its capacity is measured, so the ca
 - **Goodput and drain with trivial handlers on Java clients** miss in two of three runs. The first 5 to 10 s, in which the buffers fill, were the slowest of the second and third run. We did not
   profile whether the clients' garbage collection or the lookups of due keys cost more.
 - **240 partitions.** In one run, 28% of the batches took over 1 s from arrival to commit, with fsyncs of 1 ms on average. We suspect the partitions' wait for a thread, which credit cannot shorten.
-  The shorter time slices of the [scheduler](unlanded/scheduler.md) are meant for that.
+  The shorter time slices of the [scheduler](work-classes.md) are meant for that.
 - **A light client waited 18.5 s** with handlers of 1 ms on 240 partitions, and a call 6.2 s. We did not trace that run. In the simulator, a change of leader beside 30 backlogged
   producers delayed a light one by 2.8 s. That change raises a small window to 64 inputs, but keeping the smaller window gave 3.8 s, so we undid it.
   The next suspect is a new leader's share, which starts at 1.

@@ -1,5 +1,7 @@
 # Timers after an outage
 
+The deferral and the pacing that this entry describes were replaced by [work classes](work-classes.md).
+
 ## Problem
 
 In `timer-storm`, 2 million timers become overdue while all nodes are down. They must fire within 20 s

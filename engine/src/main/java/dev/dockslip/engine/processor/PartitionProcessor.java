@@ -250,16 +250,8 @@ public final class PartitionProcessor {
 
   /** Returns the round's next run, or null if the round is over. */
   public @Nullable Execution startNextRun() {
-    while (allowsStep()) {
+    while (allowsStep() && scheduler.selectStep()) {
       roundStepCount++;
-      if (recorder.hasQueuedResults()) {
-        // No class pays for this, or the others would get every detached run that it frees.
-        recorder.recordQueuedResults();
-        continue;
-      }
-      if (!scheduler.selectStep()) {
-        break;
-      }
       Execution run = scheduler.runStep();
       if (run != null) {
         quarantine.prepareRun(run);
@@ -300,10 +292,7 @@ public final class PartitionProcessor {
 
   /** Returns the most urgent class of which another round could take a step at once, or null. */
   public @Nullable WorkClass findReadyClass() {
-    if (journal.isCongested()) {
-      return null;
-    }
-    return recorder.hasQueuedResults() ? WorkClass.OBLIGATION : scheduler.findReadyClass();
+    return journal.isCongested() ? null : scheduler.findReadyClass();
   }
 
   /**
@@ -391,6 +380,9 @@ public final class PartitionProcessor {
         WorkClass.ADMISSION,
         () -> runQueue.getOwedRunCount() > 0 && !runQueue.isEmpty() && canStartRun(),
         inboxStep);
+    // If the obligations paid for this, input would get every detached run that it frees.
+    scheduler.addPagedSource(
+        WorkClass.ADMISSION, recorder::hasQueuedResults, recorder::recordQueuedResults);
 
     scheduler.addSource(WorkClass.BACKLOG, () -> !runQueue.isEmpty() && canStartRun(), inboxStep);
     addTimerSource(WorkClass.BACKLOG, timers::getOverdueCursor, this::canStartRun);

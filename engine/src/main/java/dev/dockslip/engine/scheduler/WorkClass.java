@@ -4,7 +4,7 @@ package dev.dockslip.engine.scheduler;
 public enum WorkClass {
   /** Work with a deadline: due timers, call timeouts, and the results of calls. */
   OBLIGATION,
-  /** New input, and the runs that it owes to the inboxes. */
+  /** New input, the runs that it owes to the inboxes, and the results of detached runs. */
   ADMISSION,
   /** Inboxes, and the timers that are overdue from an outage. */
   BACKLOG,

@@ -65,8 +65,8 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 48487 108 83763 20968 7131 3612 67010
-          hot-key | 1 | 20566 29 9041 13348 4755 3029 62445
+          state | 2000 | 48141 100 80183 20779 6991 3608 67590
+          hot-key | 1 | 20399 26 8330 13290 4723 3127 62880
           postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
           fired-timer | 20000 | 51000 146 259104 25758 9810 4384 78919
           message | 2000 | 51266 222 190430 32864 14548 4224 95049
