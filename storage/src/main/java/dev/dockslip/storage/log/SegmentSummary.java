@@ -118,7 +118,8 @@ final class SegmentSummary {
     try (Arena arena = Arena.ofConfined();
         DiskFile file = disk.openFile(formatName(segment.file))) {
       ByteBuffer description = describeSegment(disk, segment, segment.endAddress);
-      contents.putInt(Integer.BYTES, length).put(DESCRIPTION_OFFSET, description.array());
+      contents.putInt(Integer.BYTES, length);
+      contents.put(DESCRIPTION_OFFSET, description, 0, description.limit());
       contents.putInt(0, Blocks.computeChecksum(contents, Integer.BYTES, length));
       ByteBuffer buffer = Blocks.allocateBuffer(arena, length, disk.getBlockBytes());
       file.write(0, buffer.put(0, contents, 0, length));
