@@ -1,6 +1,7 @@
 # A node's restart
 
-The code that this entry describes is not on main.
+[What is on main](#what-is-on-main) comes last. The sections before it describe an earlier prototype, whose
+commits are gone and whose measurements led to this design.
 
 ## Problem
 
@@ -141,3 +142,33 @@ families one by one, which took 16 s for 240.
 When live traffic started, a node logged 59 uncommon traps in 15 methods, and about 130 optimizing compilations
 in 10 s. Most were type checks in the application's handler and its event decoder, which had seen only bookings.
 Four traps were in the runtime. A training cannot cover an application's classes, so we changed nothing.
+
+## What is on main
+
+| part | against the prototype |
+| --- | --- |
+| AOT cache with profiles | The same validation, and a much shorter training. It starts two minutes after the node, and does not pause. There is no `create-cache` |
+| Segment summaries | The same rule. Segments below 4 MiB have none, so only `SegmentSummaryTest` and real processes cover them |
+| `log.max-replay` | 1 GiB, as before |
+| The heap | `madvise(MADV_POPULATE_WRITE)` on up to four threads instead of atomic additions. It cannot harm a wrongly chosen address, and needs Linux 5.14 |
+| Inlining limits | Gone, together with G1's adaptive marking threshold |
+
+**JVM options.** `fleet` at saturation with 2 million keys, three alternating runs on a quiet machine, `27c4b96a`
+against `680eb7cf`: 32.4, 28.8 and 40.8 µs per event fell to 26.0, 27.9 and 31.6. The third pair had a contended
+host. The preload, which is mostly warm-up, took 32, 34 and 47 s instead of 30, 27 and 41.
+
+The heap guards count the old generation's garbage, which now reaches 75% of the heap. They stop nothing before a
+collection has confirmed it, and their tests pass unchanged. The young generation's minimum fell from 128 to 64 MiB,
+so that it fits beside a marking cycle in a heap of 512 MiB.
+
+**The training.** Our first one sent 42,000 events, so that the optimizing compiler would profile the path of an event.
+On four busy cores it took 98 s and 113 CPU seconds, which is too much beside a live node. With 1,260 events it took
+20 s and 39 CPU seconds, for 66 MB. Picocli's classes are too old for the JVM to archive. TLS is not trained.
+
+The JVM refuses a cache for a class path with a directory, so the tests' nodes have none and CI is no faster. The
+benchmark and the full fault scenarios train once per build, before their nodes start. They therefore measure a node
+that has run before on this JDK and release, and not the first start after an upgrade.
+
+**The heap.** On this virtual machine, `java -version` with `AlwaysPreTouch` and 4 GiB took 6.5 s, and 0.64 s when
+repeated at once, against 0.21 s without. Presumably the host takes back the pages that a guest has freed, so a restart after
+some seconds pays the higher price.
