@@ -149,8 +149,9 @@ public final class Simulation {
       return List.of(new Violation(PROGRESS, unfinishedWork + cluster.describeNodes()));
     }
     List<Violation> violations = findOversizedLogs();
-    if (leases.findViolation() instanceof String violation) {
-      violations.add(new Violation(EXCLUSIVE_LEASE, violation));
+    String leaseViolation = leases.findViolation();
+    if (leaseViolation != null) {
+      violations.add(new Violation(EXCLUSIVE_LEASE, leaseViolation));
     }
     violations.addAll(
         Checker.findViolations(
