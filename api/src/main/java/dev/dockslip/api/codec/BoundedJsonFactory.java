@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import tools.jackson.core.io.ContentReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -17,7 +18,7 @@ import tools.jackson.core.sym.CharsToNameCanonicalizer;
 public final class BoundedJsonFactory extends JsonFactory {
   private static final long serialVersionUID = 1;
   private static final int MAX_SHARED_NAME_COUNT = 1000;
-  private static final int MAX_SHARING_DOCUMENT_BYTES = 4096;
+  static final int MAX_SHARING_DOCUMENT_BYTES = 4096;
 
   private record SymbolTables(ByteQuadsCanonicalizer bytes, CharsToNameCanonicalizer chars) {}
 
@@ -31,7 +32,7 @@ public final class BoundedJsonFactory extends JsonFactory {
   @Override
   protected JsonParser _createParser(
       ObjectReadContext readContext, IOContext ioContext, byte[] data, int offset, int length) {
-    SymbolTables tables = length > MAX_SHARING_DOCUMENT_BYTES ? createTables() : getSharedTables();
+    SymbolTables tables = selectTables(length);
     return new ByteSourceJsonBootstrapper(ioContext, data, offset, length)
         .constructParser(
             readContext,
@@ -40,6 +41,19 @@ public final class BoundedJsonFactory extends JsonFactory {
             tables.bytes,
             tables.chars,
             _factoryFeatures);
+  }
+
+  /** Returns a parser whose first document will have {@code length} bytes. */
+  ReusableParser createReusableParser(int length) {
+    return new ReusableParser(
+        _createContext(ContentReference.redacted(), /* resourceManaged= */ false),
+        _streamReadFeatures,
+        _formatReadFeatures,
+        selectTables(length).bytes.makeChild(_factoryFeatures));
+  }
+
+  private SymbolTables selectTables(int length) {
+    return length > MAX_SHARING_DOCUMENT_BYTES ? createTables() : getSharedTables();
   }
 
   private SymbolTables getSharedTables() {

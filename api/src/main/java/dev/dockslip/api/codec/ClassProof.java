@@ -1,28 +1,31 @@
 package dev.dockslip.api.codec;
 
-import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandle;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link ClassAnalysis} leaves to be checked for each instance of one class. */
 final class ClassProof implements Proof {
-  private record FieldProof(Field field, Proof proof) {}
+  private static final Proof NON_NULL = (value, traversal) -> value != null;
+  private static final MethodType COVERS =
+      MethodType.methodType(boolean.class, Object.class, Traversal.class);
 
-  private final FieldProof[] fieldProofs;
+  /** Applies the proofs of the fields to an instance. */
+  private final MethodHandle fieldProofs;
+
   private final boolean hasIdentity;
   private final boolean hasUnstoredField;
   private final boolean hasCustomEquality;
   private final boolean mayHaveConstants;
   private final @Nullable Predicate<Object> constructorCheck;
 
-  @SuppressWarnings("ReferenceEquality")
   ClassProof(ClassShape shape, Usage usage, TypeAnalysis types) {
     Class<?> type = shape.type();
-    fieldProofs =
-        shape.properties().stream()
-            .map(property -> createFieldProof(property, types.getProof(property.type())))
-            .filter(field -> field.proof != ALL_VALUES)
-            .toArray(FieldProof[]::new);
+    fieldProofs = composeFieldProofs(shape, types);
     hasIdentity = usage == Usage.STATE && Classes.hasAssignableField(type);
     hasCustomEquality = Classes.hasCustomEquality(type);
     mayHaveConstants = Constants.mayHaveConstants(type);
@@ -46,20 +49,37 @@ final class ClassProof implements Proof {
             && (hasUnstoredField || (!hasIdentity && !traversal.markVisited(value))))) {
       traversal.requireRoundTrip();
     }
-    for (FieldProof field : fieldProofs) {
-      if (!field.proof.covers(Classes.readField(field.field, value), traversal)) {
+    try {
+      if (!(boolean) fieldProofs.invokeExact(value, traversal)) {
         return false;
       }
+    } catch (Throwable throwable) {
+      throw Handles.toUnchecked(throwable);
     }
     traversal.leaveValue(value);
     return constructorCheck == null || constructorCheck.test(value);
   }
 
-  private static FieldProof createFieldProof(ClassShape.Property property, Proof proof) {
-    return new FieldProof(
-        property.field(),
-        property.losesNull()
-            ? (value, traversal) -> value != null && proof.covers(value, traversal)
-            : proof);
+  @SuppressWarnings("ReferenceEquality")
+  private static MethodHandle composeFieldProofs(ClassShape shape, TypeAnalysis types) {
+    MethodHandles.Lookup lookup = MethodHandles.lookup();
+    List<MethodHandle> tests = new ArrayList<>();
+    try {
+      MethodHandle covers = lookup.findVirtual(Proof.class, "covers", COVERS);
+      for (ClassShape.Property property : shape.properties()) {
+        MethodHandle getter =
+            lookup.unreflectGetter(property.field()).asType(MethodType.genericMethodType(1));
+        for (Proof proof :
+            List.of(property.losesNull() ? NON_NULL : ALL_VALUES, types.getProof(property.type()))) {
+          if (proof != ALL_VALUES) {
+            tests.add(MethodHandles.filterArguments(covers.bindTo(proof), 0, getter));
+          }
+        }
+      }
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(
+          "the fields of " + shape.type() + " are not accessible", exception);
+    }
+    return Handles.composeConjunction(tests, COVERS);
   }
 }

@@ -16,6 +16,9 @@ public final class CodecScope {
 
   int skippedSpellingCount;
 
+  /** Null while it is in use, so that a nested call of a codec creates its own. */
+  @Nullable ReusableParser idleParser;
+
   private @Nullable Consumer<String> ambiguityListener;
   private @Nullable Consumer<JsonCodec<?>> encodingListener;
 

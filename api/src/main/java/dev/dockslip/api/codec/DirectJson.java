@@ -3,9 +3,6 @@ package dev.dockslip.api.codec;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectMapper;
 
@@ -18,7 +15,7 @@ final class DirectJson {
   /** Bounds what a small value pays for following a large one. */
   private static final int MAX_INITIAL_CAPACITY = 1024;
 
-  private final TokenStreamFactory parsers;
+  private final BoundedJsonFactory parsers;
   private final @Nullable DirectReader reader;
   private final DirectWriters.@Nullable Writer writer;
 
@@ -28,22 +25,36 @@ final class DirectJson {
   DirectJson(Class<?> type) {
     ObjectMapper mapper = Mappers.getMapper(Usage.MESSAGE);
     JavaType javaType = mapper.constructType(type);
-    parsers = mapper.tokenStreamFactory();
+    parsers = (BoundedJsonFactory) mapper.tokenStreamFactory();
     reader = callOrNull(() -> new DirectReaders().findRootReader(javaType));
     writer = callOrNull(() -> new DirectWriters().findWriter(javaType, Set.of()));
   }
 
-  @Nullable Object tryDecode(byte[] bytes) {
+  @Nullable Object tryDecode(byte[] bytes, CodecScope scope) {
     if (reader == null) {
       return null;
     }
-    try (JsonParser parser = parsers.createParser(ObjectReadContext.empty(), bytes)) {
-      parser.nextToken();
-      Object value = reader.readValue(parser);
-      return parser.nextToken() == null ? value : null;
-    } catch (RuntimeException unusualJson) {
-      return null;
+    ReusableParser parser = scope.idleParser;
+    if (parser == null || bytes.length > BoundedJsonFactory.MAX_SHARING_DOCUMENT_BYTES) {
+      parser = parsers.createReusableParser(bytes.length);
+    } else {
+      scope.idleParser = null;
     }
+    Object value;
+    try {
+      parser.setDocument(bytes);
+      parser.nextToken();
+      value = reader.readValue(parser);
+      value = parser.isAtEnd() ? value : null;
+    } catch (RuntimeException unusualJson) {
+      value = null;
+    }
+    if (value != null && parser.isReusable()) {
+      scope.idleParser = parser;
+    } else {
+      parser.close();
+    }
+    return value;
   }
 
   /** {@code value} must be covered by its {@link Proof}. */

@@ -22,10 +22,7 @@ import tools.jackson.databind.deser.jdk.CollectionDeserializer;
 import tools.jackson.databind.deser.jdk.MapDeserializer;
 import tools.jackson.databind.deser.jdk.StringCollectionDeserializer;
 
-/**
- * Selects the {@link DirectReader} of a declared type. Strings, booleans and numbers in their usual
- * form are read here, and Jackson's own deserializer reads any other scalar.
- */
+/** Selects the {@link DirectReader} of a declared type. */
 final class DirectReaders {
   private static final Set<Class<?>> PLAIN_CONTAINER_DESERIALIZERS =
       Set.of(
@@ -47,7 +44,7 @@ final class DirectReaders {
     ValueDeserializer<Object> deserializer =
         createContext().findContextualValueDeserializer(type, property);
     if (isScalar(type)) {
-      return createScalarReader(type.getRawClass(), deserializer);
+      return new DirectScalarReader(type.getRawClass(), deserializer);
     } else if (!PLAIN_CONTAINER_DESERIALIZERS.contains(deserializer.getClass())
         || !Classes.isOpaque(type.getRawClass())
         || (type.isMapLikeType() && !type.getKeyType().hasRawClass(String.class))) {
@@ -112,44 +109,6 @@ final class DirectReaders {
                 DirectObjectReader.tryCreate(
                     shape, analysis.findTypeProperty(declared), this, extended))
         .orElse(null);
-  }
-
-  private DirectReader createScalarReader(Class<?> type, ValueDeserializer<Object> deserializer) {
-    DirectReader general =
-        parser -> {
-          if (!parser.currentToken().isScalarValue()) {
-            throw new MismatchException();
-          }
-          DeserializationContext context = mapper._deserializationContext().assignParser(parser);
-          return isNull(parser)
-              ? deserializer.getNullValue(context)
-              : deserializer.deserialize(parser, context);
-        };
-    if (type == String.class) {
-      return parser ->
-          parser.hasToken(JsonToken.VALUE_STRING) ? parser.getString() : general.readValue(parser);
-    } else if (type == int.class || type == Integer.class) {
-      return parser ->
-          parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-              ? (Object) parser.getIntValue()
-              : general.readValue(parser);
-    } else if (type == long.class || type == Long.class) {
-      return parser ->
-          parser.hasToken(JsonToken.VALUE_NUMBER_INT)
-              ? (Object) parser.getLongValue()
-              : general.readValue(parser);
-    } else if (type == boolean.class || type == Boolean.class) {
-      return parser ->
-          parser.currentToken().isBoolean()
-              ? (Object) parser.getBooleanValue()
-              : general.readValue(parser);
-    } else if (type == double.class || type == Double.class) {
-      return parser -> {
-        double value = parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
-        return Double.isFinite(value) ? (Object) value : general.readValue(parser);
-      };
-    }
-    return general;
   }
 
   @SuppressWarnings("unchecked") // The instantiator is that of a collection.

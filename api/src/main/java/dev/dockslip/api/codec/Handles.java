@@ -24,6 +24,23 @@ final class Handles {
         composeSequence(steps.subList(0, middle), type));
   }
 
+  /** Runs {@code tests} in order until one fails, as a balanced tree. */
+  static MethodHandle composeConjunction(List<MethodHandle> tests, MethodType type) {
+    if (tests.size() < 2) {
+      return tests.isEmpty() ? createConstant(true, type) : tests.get(0).asType(type);
+    }
+    int middle = tests.size() / 2;
+    return MethodHandles.guardWithTest(
+        composeConjunction(tests.subList(0, middle), type),
+        composeConjunction(tests.subList(middle, tests.size()), type),
+        createConstant(false, type));
+  }
+
+  private static MethodHandle createConstant(boolean result, MethodType type) {
+    return MethodHandles.dropArguments(
+        MethodHandles.constant(boolean.class, result), 0, type.parameterList());
+  }
+
   /** Returns {@code args -> { value = factory.get(); initializer(value, args); return value; }}. */
   static MethodHandle composeInitialization(Supplier<Object> factory, MethodHandle initializer)
       throws ReflectiveOperationException {

@@ -201,7 +201,7 @@ public final class JsonCodec<T> implements Codec<T> {
     if (scope.isLegacy()) {
       return reading.decodeLegacy(bytes, scope);
     }
-    Object value = isForState() ? null : getDirectJson().tryDecode(bytes);
+    Object value = isForState() ? null : getDirectJson().tryDecode(bytes, scope);
     return value == null ? reading.decodeBytes(bytes, scope) : type.cast(value);
   }
 

@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import java.util.ArrayList;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
@@ -67,17 +68,14 @@ final class RecordConstructors {
       throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
     MethodHandle[] getters = new MethodHandle[components.length];
-    MethodHandle comparison = createConstant(true, type);
+    List<MethodHandle> comparisons = new ArrayList<>();
     for (int index = 0; index < components.length; index++) {
       Field field = type.getDeclaredField(components[index].getName());
       field.setAccessible(true);
       MethodHandle getter = LOOKUP.unreflectGetter(field);
       getters[index] = getter;
-      comparison =
-          MethodHandles.guardWithTest(
-              MethodHandles.filterArguments(findComparison(field.getType()), 0, getter, getter),
-              comparison,
-              createConstant(false, type));
+      comparisons.add(
+          MethodHandles.filterArguments(findComparison(field.getType()), 0, getter, getter));
     }
     Constructor<?> constructor = findCanonical(type);
     constructor.setAccessible(true);
@@ -86,12 +84,7 @@ final class RecordConstructors {
             MethodHandles.filterArguments(LOOKUP.unreflectConstructor(constructor), 0, getters),
             methodType(type, type),
             new int[getters.length]);
-    return MethodHandles.foldArguments(comparison, copy);
-  }
-
-  private static MethodHandle createConstant(boolean result, Class<?> type) {
-    return MethodHandles.dropArguments(
-        MethodHandles.constant(boolean.class, result), 0, type, type);
+    return MethodHandles.foldArguments(Handles.composeConjunction(comparisons, methodType(boolean.class, type, type)), copy);
   }
 
   private static MethodHandle findComparison(Class<?> type) throws ReflectiveOperationException {

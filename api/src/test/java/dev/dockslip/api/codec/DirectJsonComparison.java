@@ -64,7 +64,7 @@ final class DirectJsonComparison {
   /** Returns false if the direct path declines {@code json}, whose chars are the bytes. */
   boolean compareDecoding(Class<?> type, DirectJson direct, String json) {
     byte[] bytes = json.getBytes(ISO_8859_1);
-    Object actual = direct.tryDecode(bytes);
+    Object actual = direct.tryDecode(bytes, CodecScope.getCurrent());
     if (actual == null) {
       declinedCount++;
       return false;

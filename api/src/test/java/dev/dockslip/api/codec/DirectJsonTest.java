@@ -1,5 +1,7 @@
 package dev.dockslip.api.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.dockslip.api.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -163,6 +165,36 @@ class DirectJsonTest {
             comparison.compareDecoding(
                 Event.class, new DirectJson(Event.class), json.replace('\'', '"')))
         .isTrue();
+  }
+
+  record Envelope(String json) {
+    Envelope {
+      Codec.json(Stop.class).decode(json.getBytes(UTF_8));
+    }
+  }
+
+  record Batch(Envelope first, long count) {}
+
+  @Test
+  void constructorMayDecodeWhileItsOwnDocumentIsRead() {
+    byte[] json = "{\"first\":{\"json\":\"{}\"},\"count\":2}".getBytes(UTF_8);
+    DirectJson direct = new DirectJson(Batch.class);
+    for (int count = 0; count < 3; count++) {
+      assertThat(direct.tryDecode(json, CodecScope.getCurrent()))
+          .isEqualTo(new Batch(new Envelope("{}"), 2));
+    }
+  }
+
+  @Test
+  void documentDoesNotContinueInTheNextOne() {
+    DirectJson direct = new DirectJson(Stop.class);
+    String longCity = "c".repeat(2 * BoundedJsonFactory.MAX_SHARING_DOCUMENT_BYTES);
+    for (String valid : List.of("{\"city\":\"a\"} ", "{\"city\":\"" + longCity + "\"}")) {
+      for (String invalid : List.of("", "{\"city\":", "\"a\"}", "{}{}", "{},", "null")) {
+        assertThat(comparison.compareDecoding(Stop.class, direct, valid)).isTrue();
+        assertThat(comparison.compareDecoding(Stop.class, direct, invalid)).isFalse();
+      }
+    }
   }
 
   private <T> void compareValues(Class<T> type, Supplier<T> values) {
