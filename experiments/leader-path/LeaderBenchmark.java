@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.stream.IntStream;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,11 +28,10 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Runs the events of {@code fleet} through one leader on one thread, without calls, firings,
  * turnover, replication or checkpoints. Prints the cost of an event, from admission to the
- * compressed entry. Arguments: the key count, and the pass count.
+ * compressed entry. Its argument is the key count, and each line of its input is a batch count.
  */
 public final class LeaderBenchmark {
   private static final int BATCH_SIZE = 100;
-  private static final int EVENTS_PER_PASS = 300_000;
   private static final long START_TIME = 20_000L * 86_400_000;
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(FleetEvent.class);
   private static final com.sun.management.ThreadMXBean THREADS =
@@ -43,7 +43,7 @@ public final class LeaderBenchmark {
   private int sequence;
   private long position;
 
-  private LeaderBenchmark(int keyCount) {
+  public LeaderBenchmark(int keyCount) {
     FleetOptions options = new FleetOptions();
     new picocli.CommandLine(options).parseArgs("--no-calls");
     double[] weights = IntStream.range(0, keyCount).mapToDouble(i -> Math.pow(i + 50, -0.7)).toArray();
@@ -67,19 +67,21 @@ public final class LeaderBenchmark {
                 .build());
     fixture.handleRequest(leader, new Request.OpenProducer(0, "producer-1", 0, 1));
     fixture.runUntilIdle(leader);
+    runBatches(keyCount / BATCH_SIZE);
   }
 
   public static void main(String[] arguments) {
     int keyCount = Integer.parseInt(arguments[0]);
     LeaderBenchmark benchmark = new LeaderBenchmark(keyCount);
-    benchmark.runPass(keyCount);
-    for (int pass = Integer.parseInt(arguments[1]); pass > 0; pass--) {
-      benchmark.runPass(EVENTS_PER_PASS);
+    for (Scanner input = new Scanner(System.in); input.hasNextInt(); ) {
+      System.out.println(Arrays.toString(benchmark.runBatches(input.nextInt())));
     }
   }
 
-  private void runPass(int eventCount) {
-    long[] batchNanos = new long[eventCount / BATCH_SIZE];
+  /** Returns the median ns, and the bytes: allocated, logged, compressed, in a main row. */
+  public long[] runBatches(int batchCount) {
+    int eventCount = batchCount * BATCH_SIZE;
+    long[] batchNanos = new long[batchCount];
     long allocatedBytes = 0;
     long rawBytes = 0;
     long compressedBytes = 0;
@@ -108,13 +110,13 @@ public final class LeaderBenchmark {
         fixture.journal.get(
             new KeyId(FleetApplication.SHIPMENTS.name(), ShipmentIds.formatKey(500)).getRowKey());
     Arrays.sort(batchNanos);
-    System.out.printf(
-        "median %d ns, allocated %d, logged %d, compressed %d, main row %d bytes%n",
+    return new long[] {
         batchNanos[batchNanos.length / 2] / BATCH_SIZE,
         allocatedBytes / eventCount,
         rawBytes / eventCount,
         compressedBytes / eventCount,
-        row.length);
+        row.length
+    };
   }
 
   private void runBatch(Request.Produce request) {

@@ -4,7 +4,6 @@ import dev.dockslip.protocol.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Computes {@link Delta}s in linear time. After each mismatch, it advances through both strings at
@@ -96,15 +95,14 @@ final class DeltaEncoder {
   private static int findAlignedMatch(Remainder source, Remainder target) {
     int limit =
         Math.min(MAX_ALIGNED_SEARCH_BYTES, Math.min(source.getLength(), target.getLength()));
-    int equalCount = 0;
-    for (int distance = 0; distance < limit; distance++) {
-      equalCount =
-          source.bytes[source.start + distance] == target.bytes[target.start + distance]
-              ? equalCount + 1
-              : 0;
-      if (equalCount == Long.BYTES) {
-        return distance + 1 - Long.BYTES;
+    int distance = 0;
+    while (distance + Long.BYTES <= limit) {
+      long difference = source.getWordAt(distance) ^ target.getWordAt(distance);
+      if (difference == 0) {
+        return distance;
       }
+      // No equal word starts at or before the last differing byte.
+      distance += Long.BYTES - Long.numberOfLeadingZeros(difference) / Byte.SIZE;
     }
     return limit == source.getLength() && limit == target.getLength() ? limit : -1;
   }
@@ -147,10 +145,17 @@ final class DeltaEncoder {
   }
 
   private static int skipCommonPrefix(Remainder source, Remainder target) {
-    int mismatch =
-        Arrays.mismatch(
-            source.bytes, source.start, source.end, target.bytes, target.start, target.end);
-    int length = mismatch < 0 ? source.getLength() : mismatch;
+    int maxLength = Math.min(source.getLength(), target.getLength());
+    int length = 0;
+    long difference = 0;
+    while (difference == 0 && length + Long.BYTES <= maxLength) {
+      difference = source.getWordAt(length) ^ target.getWordAt(length);
+      length += difference == 0 ? Long.BYTES : Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+    }
+    while (length < maxLength
+        && source.bytes[source.start + length] == target.bytes[target.start + length]) {
+      length++;
+    }
     source.start += length;
     target.start += length;
     return length;

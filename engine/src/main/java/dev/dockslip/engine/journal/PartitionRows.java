@@ -42,13 +42,15 @@ final class PartitionRows implements RowReader, RowWriter {
     ByteReader fields = Table.readFields(rowKey);
     fields.skip(fields.readVarintAsInt());
     fields.skip(fields.readVarintAsInt());
-    return new ByteWriter().writeRaw(BUNDLE_PREFIX).writeRaw(fields.copySince(0)).toByteArray();
+    byte[] key = Arrays.copyOf(BUNDLE_PREFIX, BUNDLE_PREFIX.length + fields.getOffset());
+    System.arraycopy(rowKey, 0, key, BUNDLE_PREFIX.length, fields.getOffset());
+    return key;
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
     Bundle bundle = findBundle(key);
-    return bundle == null ? cache.get(key) : bundle.rows.get(key);
+    return bundle == null ? cache.get(key) : bundle.getRow(key);
   }
 
   @Override
@@ -58,7 +60,7 @@ final class PartitionRows implements RowReader, RowWriter {
       cache.scan(prefix, startKey, visitor);
       return;
     }
-    for (Map.Entry<byte[], byte[]> row : bundle.rows.tailMap(startKey).entrySet()) {
+    for (Map.Entry<byte[], byte[]> row : bundle.decodeRows().tailMap(startKey).entrySet()) {
       if (RowKeys.startsWith(row.getKey(), prefix)
           && !visitor.visitRow(row.getKey(), row.getValue())) {
         return;
@@ -72,8 +74,7 @@ final class PartitionRows implements RowReader, RowWriter {
     if (bundle == null) {
       cache.put(key, value);
     } else {
-      bundle.rows.put(key, value);
-      bundle.store();
+      bundle.replaceRow(key, value);
     }
   }
 
@@ -82,8 +83,8 @@ final class PartitionRows implements RowReader, RowWriter {
     Bundle bundle = findBundle(key);
     if (bundle == null) {
       cache.delete(key);
-    } else if (bundle.rows.remove(key) != null) {
-      bundle.store();
+    } else {
+      bundle.replaceRow(key, null);
     }
   }
 
@@ -94,8 +95,8 @@ final class PartitionRows implements RowReader, RowWriter {
       cache.deletePrefix(prefix);
     } else if (prefix.length == bundle.getPrefixLength()) {
       cache.delete(bundle.key);
-    } else if (bundle.rows.keySet().removeIf(key -> RowKeys.startsWith(key, prefix))) {
-      bundle.store();
+    } else {
+      bundle.deleteRows(prefix);
     }
   }
 
@@ -105,38 +106,101 @@ final class PartitionRows implements RowReader, RowWriter {
     return key == null || value == null ? null : new Bundle(key, value);
   }
 
-  /** A decoded bundle. Its value lists rows, without the prefix that its own key ends with. */
+  /**
+   * A bundle, which is searched and edited in its encoded form. Its value lists rows in the order
+   * of their keys, without the prefix that its own key ends with.
+   */
   private final class Bundle {
     final byte[] key;
-    final SortedMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+    private final byte[] value;
 
     Bundle(byte[] key, byte[] value) {
       this.key = key;
-      ByteWriter rowKey = new ByteWriter();
-      for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
-        rowKey.clear().writeRaw(key, BUNDLE_PREFIX.length, getPrefixLength());
-        reader.transferTo(rowKey, reader.readVarintAsInt());
-        rows.put(rowKey.toByteArray(), reader.readBytes());
-      }
+      this.value = value;
     }
 
     int getPrefixLength() {
       return key.length - BUNDLE_PREFIX.length;
     }
 
-    void store() {
-      ByteWriter encoded = new ByteWriter();
-      rows.forEach(
-          (rowKey, value) ->
-              encoded
-                  .writeBytes(Arrays.copyOfRange(rowKey, getPrefixLength(), rowKey.length))
-                  .writeBytes(value));
-      if (encoded.getSize() <= MAX_BUNDLE_BYTES) {
-        cache.put(key, encoded.getBuffer(), 0, encoded.getSize());
+    byte @Nullable [] getRow(byte[] rowKey) {
+      ByteReader reader = seekRow(rowKey);
+      return reader.hasRemaining() && reader.skipBytesIfEqual(removePrefix(rowKey))
+          ? reader.readBytes()
+          : null;
+    }
+
+    /** Sets a row, or deletes it if {@code rowValue} is null. */
+    void replaceRow(byte[] rowKey, byte @Nullable [] rowValue) {
+      byte[] suffix = removePrefix(rowKey);
+      ByteReader reader = seekRow(rowKey);
+      int startOffset = reader.getOffset();
+      if (reader.hasRemaining() && reader.skipBytesIfEqual(suffix)) {
+        reader.skip(reader.readVarintAsInt());
+      }
+      replaceRange(
+          startOffset,
+          reader.getOffset(),
+          rowValue == null
+              ? EMPTY_VALUE
+              : new ByteWriter().writeBytes(suffix).writeBytes(rowValue).toByteArray());
+    }
+
+    void deleteRows(byte[] prefix) {
+      byte[] suffix = removePrefix(prefix);
+      ByteReader reader = seekRow(prefix);
+      int startOffset = reader.getOffset();
+      int endOffset = startOffset;
+      while (reader.hasRemaining() && RowKeys.startsWith(reader.readBytes(), suffix)) {
+        reader.skip(reader.readVarintAsInt());
+        endOffset = reader.getOffset();
+      }
+      replaceRange(startOffset, endOffset, EMPTY_VALUE);
+    }
+
+    SortedMap<byte[], byte[]> decodeRows() {
+      SortedMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+      ByteWriter rowKey = new ByteWriter();
+      for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
+        rowKey.clear().writeRaw(key, BUNDLE_PREFIX.length, getPrefixLength());
+        reader.transferTo(rowKey, reader.readVarintAsInt());
+        rows.put(rowKey.toByteArray(), reader.readBytes());
+      }
+      return rows;
+    }
+
+    /** Returns a reader at the first row whose key is not below {@code rowKey}. */
+    private ByteReader seekRow(byte[] rowKey) {
+      int offset = 0;
+      for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); offset = reader.getOffset()) {
+        int keyOffset = reader.skip(reader.readVarintAsInt());
+        if (Arrays.compareUnsigned(value, keyOffset, reader.getOffset(), rowKey, getPrefixLength(), rowKey.length) >= 0) {
+          break;
+        }
+        reader.skip(reader.readVarintAsInt());
+      }
+      return new ByteReader(value, offset, value.length - offset);
+    }
+
+    private void replaceRange(int startOffset, int endOffset, byte[] replacement) {
+      if (startOffset == endOffset && replacement.length == 0) {
+        return;
+      }
+      ByteWriter edited =
+          new ByteWriter(value.length - (endOffset - startOffset) + replacement.length)
+              .writeRaw(value, 0, startOffset)
+              .writeRaw(replacement)
+              .writeRaw(value, endOffset, value.length - endOffset);
+      if (edited.getSize() <= MAX_BUNDLE_BYTES) {
+        cache.put(key, edited.getBuffer(), 0, edited.getSize());
       } else {
         cache.delete(key);
-        rows.forEach(cache::insert);
+        new Bundle(key, edited.toByteArray()).decodeRows().forEach(cache::insert);
       }
+    }
+
+    private byte[] removePrefix(byte[] rowKey) {
+      return Arrays.copyOfRange(rowKey, getPrefixLength(), rowKey.length);
     }
   }
 }

@@ -9,9 +9,7 @@ import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The names and schemas that a partition's main rows replace with ids. An instance is immutable.
@@ -33,16 +31,20 @@ public final class RowDictionary {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final int HASH_MULTIPLIER = 0x9E3779B1;
 
   private final String[] names;
   private final byte[][] schemas;
-  private final Map<String, Integer> idsByName = new HashMap<>();
+
+  /** An open hash table of name ids. A {@code HashMap} took a twentieth of the leader's time. */
+  private final int[] nameIds;
 
   private RowDictionary(List<String> names, List<byte[]> schemas) {
     this.names = names.toArray(String[]::new);
     this.schemas = schemas.toArray(byte[][]::new);
+    nameIds = new int[4 * Integer.highestOneBit(names.size() + 1)];
     for (int index = 0; index < names.size(); index++) {
-      idsByName.put(names.get(index), index + 1);
+      nameIds[findNameSlot(names.get(index))] = index + 1;
     }
   }
 
@@ -64,7 +66,7 @@ public final class RowDictionary {
 
   /** Returns the id of {@code name}, or {@link #NO_ID}. */
   public int findNameId(String name) {
-    return idsByName.getOrDefault(name, NO_ID);
+    return nameIds[findNameSlot(name)];
   }
 
   public String getName(int id) {
@@ -104,6 +106,16 @@ public final class RowDictionary {
         .writeEnum(kind)
         .writeInt(getEntryCount(kind) + 1)
         .toByteArray();
+  }
+
+  /** Returns the slot that holds the id of {@code name}, or else the free one that would. */
+  private int findNameSlot(String name) {
+    int mask = nameIds.length - 1;
+    int slot = ((name.hashCode() * HASH_MULTIPLIER) >>> Short.SIZE) & mask;
+    while (nameIds[slot] != NO_ID && !getName(nameIds[slot]).equals(name)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
   }
 
   private static boolean appendRow(

@@ -62,6 +62,7 @@ public final class EmitStream {
   private @Nullable ByteWriter openBlock;
 
   private int openEmitCount;
+  private int lastBlockBytes;
 
   private int streamRowBytes;
   private boolean isChanged;
@@ -166,7 +167,7 @@ public final class EmitStream {
   /** Appends {@code emit} of {@code sender}, and returns its stored size. */
   public int append(KeyId sender, Emit emit) {
     if (openBlock == null) {
-      openBlock = new ByteWriter();
+      openBlock = new ByteWriter(lastBlockBytes + lastBlockBytes / 4);
       history.assignId(lastSequence + 1, ownHistoryId);
       markChanged();
     }
@@ -299,6 +300,7 @@ public final class EmitStream {
     journal.reserveBytes(-block.getSize());
     journal.putBacklog(
         createBlockKey(lastSequence - openEmitCount + 1), block.writeInt(openEmitCount));
+    lastBlockBytes = Math.min(block.getSize(), limits.maxBlockBytes());
     openBlock = null;
     openEmitCount = 0;
   }
