@@ -25,3 +25,14 @@ In a node, decoding a `fleet` event took 1.9 µs and allocated 1.6 KB, and encod
 
 A class with a map of other keys than strings, an array, an `Object` or a recursive field takes the general path as a whole. The writer also omits sets, maps and `Optional`.
 A record's constructor runs twice for a document that falls back after it, as it already did for other spellings.
+
+## Results
+
+In a loop over `fleet`'s values, on a busy machine: the best and the median of 150 passes, in one JVM each. [The leader's path](leader-path.md) has the effect on a partition.
+
+| | data binding | direct |
+| --- | --- | --- |
+| Decode an event | 876 and 1,638 ns; 1,480 bytes | 640 and 844 ns; 1,057 bytes, or 450 with `ReusableParser` |
+| Encode an emit | 264 and 588 ns; 536 bytes | 135 and 225 ns; 288 bytes |
+
+The Kafka Streams peer of `fleet` uses the same codecs, so it has this gain too.

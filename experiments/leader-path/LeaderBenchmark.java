@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,6 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class LeaderBenchmark {
   private static final int BATCH_SIZE = 100;
+  private static final int INPUTS_PER_REQUEST = 5;
+  private static final int PRODUCER_COUNT = 67;
   private static final long START_TIME = 20_000L * 86_400_000;
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(FleetEvent.class);
   private static final com.sun.management.ThreadMXBean THREADS =
@@ -41,7 +44,8 @@ public final class LeaderBenchmark {
   private final FleetWorkload workload;
   private final PartitionProcessor leader;
   private int sequence;
-  private long position;
+  private int producer;
+  private final long[] positions = new long[PRODUCER_COUNT];
 
   public LeaderBenchmark(int keyCount) {
     FleetOptions options = new FleetOptions();
@@ -65,7 +69,10 @@ public final class LeaderBenchmark {
                 .addKeyType(FleetApplication.SHIPMENTS, handler)
                 .addOutput(FleetApplication.UPDATES)
                 .build());
-    fixture.handleRequest(leader, new Request.OpenProducer(0, "producer-1", 0, 1));
+    for (int producer = 0; producer < PRODUCER_COUNT; producer++) {
+      fixture.handleRequest(
+          leader, new Request.OpenNamedProducer(0, "producer-" + producer, 0, 0, 1, false, false));
+    }
     fixture.runUntilIdle(leader);
     runBatches(keyCount / BATCH_SIZE);
   }
@@ -86,12 +93,12 @@ public final class LeaderBenchmark {
     long rawBytes = 0;
     long compressedBytes = 0;
     for (int batch = 0; batch < batchNanos.length; batch++) {
-      Request.Produce request =
-          new Request.Produce(0, "producer-1", 1, position, position, createInputs());
+      List<Request.Produce> requests =
+          Stream.generate(this::createRequest).limit(BATCH_SIZE / INPUTS_PER_REQUEST).toList();
       int proposalCount = fixture.proposals.size();
       allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
       long startNanos = System.nanoTime();
-      runBatch(request);
+      runBatch(requests);
       batchNanos[batch] = System.nanoTime() - startNanos;
       allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
       for (int index = proposalCount; index < fixture.proposals.size(); index++) {
@@ -119,25 +126,29 @@ public final class LeaderBenchmark {
     };
   }
 
-  private void runBatch(Request.Produce request) {
+  private void runBatch(List<Request.Produce> requests) {
     fixture.handleRequest(
         leader, new Request.DiscardEmits(0, FleetApplication.UPDATES.name(), new byte[0]));
-    fixture.handleRequest(leader, request);
+    requests.forEach(request -> fixture.handleRequest(leader, request));
     fixture.runUntilIdle(leader);
   }
 
-  private List<Input> createInputs() {
+  private Request.Produce createRequest() {
+    producer = (producer + 1) % PRODUCER_COUNT;
+    long previousPosition = positions[producer];
     List<Input> inputs = new ArrayList<>();
-    for (; inputs.size() < BATCH_SIZE; sequence++) {
+    for (; inputs.size() < INPUTS_PER_REQUEST; sequence++) {
       int shipmentNumber = workload.getShipmentNumber(sequence);
       String key = ShipmentIds.formatKey(shipmentNumber);
       FleetEvent event = workload.createEvent(sequence, key, START_TIME + sequence / 300);
       if (shipmentNumber < workload.getKeyCount() && !(event instanceof FleetEvent.Delivery)) {
         inputs.add(
             new Input(
-                ++position, FleetApplication.SHIPMENTS.name(), key, WRITER.writeValueAsBytes(event)));
+                ++positions[producer],
+                FleetApplication.SHIPMENTS.name(), key, WRITER.writeValueAsBytes(event)));
       }
     }
-    return inputs;
+    return new Request.Produce(
+        0, "producer-" + producer, 1, previousPosition, previousPosition, inputs);
   }
 }

@@ -1,10 +1,10 @@
 package dev.dockslip.api.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodHandle;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,8 @@ final class ClassProof implements Proof {
         MethodHandle getter =
             lookup.unreflectGetter(property.field()).asType(MethodType.genericMethodType(1));
         for (Proof proof :
-            List.of(property.losesNull() ? NON_NULL : ALL_VALUES, types.getProof(property.type()))) {
+            List.of(
+                property.losesNull() ? NON_NULL : ALL_VALUES, types.getProof(property.type()))) {
           if (proof != ALL_VALUES) {
             tests.add(MethodHandles.filterArguments(covers.bindTo(proof), 0, getter));
           }

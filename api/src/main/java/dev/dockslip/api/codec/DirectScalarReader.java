@@ -39,7 +39,9 @@ final class DirectScalarReader implements DirectReader {
       return parser.getLongValue();
     } else if (kind == Kind.INT && token == JsonToken.VALUE_NUMBER_INT) {
       return parser.getIntValue();
-    } else if (kind == Kind.DOUBLE && token.isNumeric() && Double.isFinite(parser.getDoubleValue())) {
+    } else if (kind == Kind.DOUBLE
+        && token.isNumeric()
+        && Double.isFinite(parser.getDoubleValue())) {
       return parser.getDoubleValue();
     } else if (kind == Kind.BOOLEAN && token.isBoolean()) {
       return token == JsonToken.VALUE_TRUE;

@@ -1,6 +1,5 @@
 package dev.dockslip.api.codec;
 
-import java.util.ArrayList;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
@@ -8,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -84,7 +84,8 @@ final class RecordConstructors {
             MethodHandles.filterArguments(LOOKUP.unreflectConstructor(constructor), 0, getters),
             methodType(type, type),
             new int[getters.length]);
-    return MethodHandles.foldArguments(Handles.composeConjunction(comparisons, methodType(boolean.class, type, type)), copy);
+    return MethodHandles.foldArguments(
+        Handles.composeConjunction(comparisons, methodType(boolean.class, type, type)), copy);
   }
 
   private static MethodHandle findComparison(Class<?> type) throws ReflectiveOperationException {

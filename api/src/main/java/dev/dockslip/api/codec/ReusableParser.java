@@ -20,8 +20,20 @@ final class ReusableParser extends UTF8StreamJsonParser {
 
   private int documentCount;
 
-  ReusableParser(IOContext context, int streamFeatures, int formatFeatures, ByteQuadsCanonicalizer names) {
-    super(ObjectReadContext.empty(), context, streamFeatures, formatFeatures, null, names, NO_BYTES, 0, 0, 0, false);
+  ReusableParser(
+      IOContext context, int streamFeatures, int formatFeatures, ByteQuadsCanonicalizer names) {
+    super(
+        ObjectReadContext.empty(),
+        context,
+        streamFeatures,
+        formatFeatures,
+        null,
+        names,
+        NO_BYTES,
+        0,
+        0,
+        0,
+        false);
   }
 
   /** Continues with {@code document}. The previous one must have been read to its end. */

@@ -1,7 +1,6 @@
 package dev.dockslip.api.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.dockslip.api.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.NumericTime;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -172,9 +172,13 @@ final class PartitionRows implements RowReader, RowWriter {
     /** Returns a reader at the first row whose key is not below {@code rowKey}. */
     private ByteReader seekRow(byte[] rowKey) {
       int offset = 0;
-      for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); offset = reader.getOffset()) {
+      for (ByteReader reader = new ByteReader(value);
+          reader.hasRemaining();
+          offset = reader.getOffset()) {
         int keyOffset = reader.skip(reader.readVarintAsInt());
-        if (Arrays.compareUnsigned(value, keyOffset, reader.getOffset(), rowKey, getPrefixLength(), rowKey.length) >= 0) {
+        if (Arrays.compareUnsigned(
+                value, keyOffset, reader.getOffset(), rowKey, getPrefixLength(), rowKey.length)
+            >= 0) {
           break;
         }
         reader.skip(reader.readVarintAsInt());
