@@ -88,6 +88,28 @@ that was still suspended, reported that archived calls would resume, and correct
 | A drill with production's `archive.uri` | `restore` watches for uploads. Idle partitions write every ten intervals, so it waits up to twelve | 30 s between those writes: the wait, and an idle partition's lost interval, were three times as long |
 | Where does the lost interval start? | At the time of a segment, taken from the majority's clocks under a lease, or at the first omitted entry | The last kept entry: hours too early on an idle partition |
 
+## Losses at the end of a stream
+
+Every object is named by a successor, except the newest. Their loss moved the cut back behind calls that had been sent, and the restore still resumed them.
+
+| evidence | verdict |
+| --- | --- |
+| A message that another partition has received | Ordinary lag looks the same, and many calls follow no message |
+| A manifest's `logOffset` beyond the last segment | Hours apart, and overlapping writers count different offsets |
+| Other partitions' indexes in each segment | A call could leave before the next segment has them |
+| **A receipt per node, written before the calls leave** | Chosen. One write per completed round, at most five per second, in parallel with the search for a plan. Nodes without such calls write none |
+
+If every stream reaches a receipt's index, the instant of its barrier is a cut within the archive, so the latest cut has every call that the receipt
+released. Otherwise the restore refuses, and `--time` continues with calls suspended, so no new option or plan field was needed. A lost `timelines/`
+object had the same effect, since the timeline before it became the latest; its uploads are the evidence. A store that is rolled back as a whole holds
+exactly what it would hold had the cluster been lost then, so nothing in it can tell. A timed-out write that lands late can put an older receipt back, which weakens only the evidence.
+
+## A superseded cluster
+
+Each uploader looked for a later timeline every ten intervals, and then refused only input. Now each node looks once per interval, its leaders step down, and its
+replicas do not campaign. That covers timers, reads and calls with no rule for each, and takes fewer requests once a node leads more than ten partitions. Stopping while the store is
+unreachable would close the remaining window, but makes every outage of the store one of the cluster.
+
 ## Testing
 
 Of the simulator's first 200 runs, at least three had timers that never fired. That was no bug of the restore: with one replica down and another's

@@ -14,8 +14,7 @@ which records the call ids of each request. The keys' event counts determine eve
 | F4 | manual | An HTTP cursor is opaque, so it cannot be set to the sequence that `CONFLICT` names. A cursor of a later timeline gets no sequence | | The manual has the step |
 | F5 | manual | `restore` without `--plan` on every node makes one timeline each. Nothing serves, and `status` speaks of kept copies | | The manual has the step |
 
-F3 leaves a window: the old cluster looks for a later timeline every ten upload intervals, and only while it reaches the store. Its timers, reads and
-calls without archived intents continue, and its nodes stay ready. Stopping it remains step 1 of a restore.
+F3 left a window, which [is now one upload interval](archive.md#a-superseded-cluster) while the store is reachable.
 
 ## What held
 
@@ -35,6 +34,6 @@ calls without archived intents continue, and its nodes stay ready. Stopping it r
 | Two of five nodes lost with a stale survivor; `recover --wait 0`, repeated on another node; the lost nodes return; `--source-node`; a restore after it | The plan comes first, and the diverged copies are kept. Messages were lost and repeated, as `enable-calls` reported. The restore equals the running state |
 
 Not tried: checkpoints after 64 MiB of log, moves during uploads, a Java client or Kafka connector that stays open across a restore, and wrong clocks.
-`restore --dry-run` does not read all segments, so it passed an archive with a damaged one.
+`restore --dry-run` passed an archive with a damaged segment; it now shares the restore's reader.
 
 A wrong guess: a recovered receiver that lacks acknowledged messages would leave no consistent cut for good. The senders' empty batches close that gap.

@@ -6,7 +6,10 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * CLUSTER/timelines/TIMELINE               a {@link Timeline} in which a cluster has run
  * CLUSTER/plans/TIMELINE                   the plan of the restore that founds it
+ * CLUSTER/TIMELINE/receipts/NODE           a {@link Receipt}
  * CLUSTER/TIMELINE/PARTITION/RECOVERY_ID/  an {@link ArchiveStream}
  * </pre>
  */
@@ -84,6 +88,44 @@ public final class Archive {
     if (store.getObject(name) == null) {
       writeBody(name, timeline.writeTo(new ByteWriter()));
     }
+  }
+
+  public String getTimelineName(long timelineId) {
+    return getName(TIMELINES, timelineId);
+  }
+
+  /** Lists the timelines that have uploads, whether or not {@link #listTimelineIds} has them. */
+  public List<Long> listTimelineDirectories() throws IOException {
+    return store.listDirectories(clusterId + "/").stream()
+        .filter(Names::isNumber)
+        .map(HexFormat::fromHexDigitsToLong)
+        .toList();
+  }
+
+  /** Replaces the {@link Receipt} of {@code nodeId}. */
+  public void writeReceipt(long timelineId, int nodeId, Map<Integer, Long> archivedIndexes)
+      throws IOException {
+    var _ =
+        writeBody(
+            getReceiptDirectory(timelineId) + Names.formatNumber(nodeId),
+            new ByteWriter()
+                .writeList(
+                    List.copyOf(archivedIndexes.entrySet()),
+                    (index, writer) ->
+                        writer.writeVarint(index.getKey()).writeVarint(index.getValue())));
+  }
+
+  public List<Receipt> readReceipts(long timelineId) throws IOException {
+    String directory = getReceiptDirectory(timelineId);
+    List<Receipt> receipts = new ArrayList<>();
+    for (String name : store.listObjects(directory, "", Integer.MAX_VALUE)) {
+      Map<Integer, Long> indexes = new TreeMap<>();
+      readBody(directory + name)
+          .readList(reader -> Map.entry(reader.readVarintAsInt(), reader.readVarint()))
+          .forEach(index -> indexes.put(index.getKey(), index.getValue()));
+      receipts.add(new Receipt(directory + name, indexes));
+    }
+    return receipts;
   }
 
   public String getPlanName(long timelineId) {
@@ -157,6 +199,10 @@ public final class Archive {
       throw ArchiveException.forObject(name, "is missing");
     }
     return contents;
+  }
+
+  private String getReceiptDirectory(long timelineId) {
+    return getName("", timelineId) + "/receipts/";
   }
 
   private String getName(String directory, long timelineId) {

@@ -14,6 +14,10 @@ final class Names {
     return HexFormat.of().toHexDigits(value);
   }
 
+  static boolean isNumber(String name) {
+    return NUMBER.matcher(name).matches();
+  }
+
   static long parseNumber(String directory, String name) throws ArchiveException {
     return parseNumbers(directory, name, 1)[0];
   }
@@ -21,7 +25,7 @@ final class Names {
   /** Parses a {@code name} that consists of {@code count} numbers, which hyphens separate. */
   static long[] parseNumbers(String directory, String name, int count) throws ArchiveException {
     String[] parts = name.split("-", -1);
-    if (parts.length != count || !Arrays.stream(parts).allMatch(NUMBER.asMatchPredicate())) {
+    if (parts.length != count || !Arrays.stream(parts).allMatch(Names::isNumber)) {
       throw ArchiveException.forObject(directory + name, "is foreign: no node writes such a name");
     }
     return Arrays.stream(parts).mapToLong(HexFormat::fromHexDigitsToLong).toArray();

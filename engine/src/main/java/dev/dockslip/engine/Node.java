@@ -241,7 +241,11 @@ public final class Node {
         archive == null
             ? null
             : new ArchiveBarrier(
-                archive, replication::sendToNode, environment.random().nextLong(), nowNanos),
+                archive,
+                nodeId,
+                replication::sendToNode,
+                environment.random().nextLong(),
+                nowNanos),
         nowNanos);
   }
 

@@ -211,6 +211,13 @@ public final class RaftNode {
     startRecovery();
   }
 
+  /** Ends this replica's leadership, if it has one, without a successor. */
+  public void stepDown() {
+    if (isLeader()) {
+      context.becomeFollower(context.getTerm());
+    }
+  }
+
   /** Returns whether this replica leads, and a learner has responded recently or is new. */
   public boolean hasRespondingLearner() {
     return context.getRole() instanceof Leader leader && leader.hasRespondingLearner();

@@ -121,11 +121,18 @@ public final class ClusterRestore implements AutoCloseable {
     return RestorePlan.load(destination, timelineId);
   }
 
+  /** Reads and checks every object that the restores of all nodes would read. */
+  public void verifyPlan(RestorePlan plan, int threadCount) throws IOException {
+    try (ExecutorService readExecutor = Executors.newCachedThreadPool();
+        ExecutorService partitionExecutor = Executors.newFixedThreadPool(threadCount)) {
+      plan.verifyObjects(openSource(plan), partitionExecutor, readExecutor);
+    }
+  }
+
   /** Writes the data directory of a founding node. After a failure, the node refuses to start. */
   public void restoreNode(RestorePlan plan, ServerConfiguration configuration) throws IOException {
     checkNode(configuration);
-    Archive source =
-        plan.sourceLocation().isEmpty() ? destination : openArchive(plan.sourceLocation());
+    Archive source = openSource(plan);
     NodeRestore restore =
         new NodeRestore(
             plan, source, destination, configuration.nodeId(), configuration.placement());
@@ -182,6 +189,10 @@ public final class ClusterRestore implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while waiting for further uploads", exception);
     }
+  }
+
+  private Archive openSource(RestorePlan plan) {
+    return plan.sourceLocation().isEmpty() ? destination : openArchive(plan.sourceLocation());
   }
 
   private Archive openArchive(String location) {

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * The cut at which a new timeline starts. It is chosen once and stored, so that all nodes restore
@@ -81,6 +83,24 @@ public record RestorePlan(
             groups,
             configured.controlGroup())
         .mapGroups(group -> group.withRecovery(getRecoveryId()));
+  }
+
+  /**
+   * Reads and checks every object that the restores of all nodes read, and writes nothing.
+   *
+   * @param partitionExecutor runs one long task per partition
+   * @param readExecutor runs the requests that those wait for
+   */
+  public void verifyObjects(Archive archive, Executor partitionExecutor, Executor readExecutor)
+      throws IOException {
+    List<CompletableFuture<PartitionSummary>> results =
+        partitions.stream()
+            .map(partition -> new PartitionReader(this, partition, archive, readExecutor))
+            .map(reader -> ReadAhead.startTask(reader::verifyObjects, partitionExecutor))
+            .toList();
+    for (CompletableFuture<PartitionSummary> result : results) {
+      var _ = ReadAhead.awaitResult(result);
+    }
   }
 
   void save(Archive archive) throws IOException {

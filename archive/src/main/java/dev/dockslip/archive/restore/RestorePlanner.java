@@ -35,6 +35,7 @@ public final class RestorePlanner {
   private final Archive destination;
   private final RestoreTarget target;
   private final Timeline timeline;
+  private final boolean isLatestPoint;
   private final Map<Integer, StreamEnd> streamEnds = new TreeMap<>();
 
   /**
@@ -49,6 +50,13 @@ public final class RestorePlanner {
     this.destination = destination;
     this.target = target;
     timeline = chooseTimeline();
+    isLatestPoint =
+        target.sourceLocation() == null
+            && target.time() == null
+            && timeline.id() == source.findLastTimelineId();
+    if (isLatestPoint) {
+      LostObjectCheck.checkTimeline(source, timeline.id());
+    }
     for (Timeline.PartitionRange partition : timeline.partitions()) {
       streamEnds.put(partition.id(), readStreamEnd(partition.id()));
     }
@@ -67,9 +75,7 @@ public final class RestorePlanner {
       partitions.add(cursor.createPlan());
     }
     boolean isComplete =
-        target.sourceLocation() == null
-            && target.time() == null
-            && timeline.id() == source.findLastTimelineId()
+        isLatestPoint
             && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap)
             && partitions.stream()
                 .noneMatch(partition -> partition.point().summary().areArchivedCallsSuspended());

@@ -8,6 +8,7 @@ import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Terms;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +23,15 @@ public final class NodeArchive implements LogArchive {
   /** The checkpoints that the node is uploading. Each keeps deleted rows on its disk. */
   int checkpointUploadCount;
 
+  private long lastTimelineId;
+  private boolean isPolling;
+  private long nextPollNanos;
+
   public NodeArchive(Archive archive, UploadSettings settings, UploadEnvironment environment) {
     this.archive = archive;
     this.settings = settings;
     this.environment = environment;
+    nextPollNanos = environment.eventLoop().getNanoTime();
   }
 
   @Override
@@ -59,6 +65,36 @@ public final class NodeArchive implements LogArchive {
   @Override
   public CompletableFuture<Long> findLastTimelineId() {
     return runQuery(archive::findLastTimelineId);
+  }
+
+  @Override
+  public long pollLastTimelineId() {
+    long nowNanos = environment.eventLoop().getNanoTime();
+    if (!isPolling && nowNanos - nextPollNanos >= 0) {
+      isPolling = true;
+      nextPollNanos = nowNanos + settings.uploadInterval().toNanos();
+      // The uploaders report a failing store. An empty mount point must not revive the cluster.
+      var _ =
+          findLastTimelineId()
+              .whenComplete(
+                  (id, failure) -> {
+                    isPolling = false;
+                    if (failure == null) {
+                      lastTimelineId = Math.max(lastTimelineId, id);
+                    }
+                  });
+    }
+    return lastTimelineId;
+  }
+
+  @Override
+  public CompletableFuture<?> writeReceipt(
+      long timelineId, int nodeId, Map<Integer, Long> archivedIndexes) {
+    return runQuery(
+        () -> {
+          archive.writeReceipt(timelineId, nodeId, archivedIndexes);
+          return true;
+        });
   }
 
   @Override

@@ -83,14 +83,10 @@ final class PartitionUploader implements LogUploader {
   private boolean isBusy;
   private boolean isClosed;
 
-  /** Written by a request's thread. */
-  private volatile boolean isSuperseded;
-
   /** Whether the last segment was full, and so ended before the commit index. */
   private boolean isBehind;
 
   private long lastUploadNanos;
-  private long timelineCheckNanos;
   private long retryDelayNanos;
   private long nextAttemptNanos;
 
@@ -122,11 +118,6 @@ final class PartitionUploader implements LogUploader {
   }
 
   @Override
-  public boolean isSuperseded() {
-    return isSuperseded;
-  }
-
-  @Override
   public void close() {
     isClosed = true;
     cancelCheckpoints();
@@ -153,8 +144,7 @@ final class PartitionUploader implements LogUploader {
 
   private void checkTimeline() throws IOException {
     long lastId = node.archive.findLastTimelineId();
-    isSuperseded = lastId > timeline.id();
-    if (isSuperseded) {
+    if (lastId > timeline.id()) {
       throw new ArchiveException(
           "the cluster was restored or recovered as timeline %s, and this node still has timeline %s"
               .formatted(Timeline.formatId(lastId), Timeline.formatId(timeline.id())));
@@ -162,7 +152,6 @@ final class PartitionUploader implements LogUploader {
   }
 
   private void verifyStream(Optional<StoredStream> found) {
-    timelineCheckNanos = getNanoTime();
     if (found.isEmpty()) {
       state = State.NEEDS_BASE;
       return;
@@ -260,23 +249,15 @@ final class PartitionUploader implements LogUploader {
       return;
     }
     lastUploadNanos = getNanoTime();
-    boolean checksTimeline =
-        lastUploadNanos - timelineCheckNanos >= node.settings.getIdleInterval().toNanos();
     long lastIndex = Math.min(commitIndex, start.getIndex() + MAX_SEGMENT_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
     runRequest(
         () -> {
-          if (checksTimeline) {
-            checkTimeline();
-          }
           List<Entry> entries = readEntries(window, start.getIndex() + 1, lastIndex);
           boolean isComplete = start.getIndex() + entries.size() >= commitIndex;
           return writeSegment(start, entries, isComplete ? commitTimeMillis : 0);
         },
         end -> {
-          if (checksTimeline) {
-            timelineCheckNanos = getNanoTime();
-          }
           isBehind = end.getIndex() < commitIndex;
           setTail(end);
           requireNonNull(checkpoints).onLogArchived(end.getIndex(), end.offset());

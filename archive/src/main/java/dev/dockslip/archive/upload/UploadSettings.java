@@ -18,10 +18,7 @@ public record UploadSettings(Duration uploadInterval, long maxBacklogBytes, int 
     return getIdleInterval().plus(uploadInterval.multipliedBy(2));
   }
 
-  /**
-   * Returns the interval of an idle partition's empty segments, and of searches for a later
-   * timeline.
-   */
+  /** Returns the interval of an idle partition's empty segments. */
   Duration getIdleInterval() {
     return uploadInterval.multipliedBy(10);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each round asks all nodes for the commit index and the archived index of the partitions that
  * they lead. A round is complete once each partition's archived index has reached a commit index
- * from that round or a later one, and the archive then shows no restore. Runs on the event loop.
+ * from that round or a later one, and the archive then shows no restore, and has this node's
+ * receipt for those uploads. Runs on the event loop.
  */
 public final class ArchiveBarrier {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBarrier.class);
@@ -36,9 +38,11 @@ public final class ArchiveBarrier {
   private static final class PartitionProgress {
     final Deque<Target> targets = new ArrayDeque<>();
     long archivedRound;
+    long archivedIndex;
   }
 
   private final LogArchive archive;
+  private final int nodeId;
   private final BiConsumer<Integer, byte[]> peerSender;
 
   /** Distinguishes the responses to this process from those to an earlier one. */
@@ -54,8 +58,13 @@ public final class ArchiveBarrier {
   private boolean isSuperseded;
 
   public ArchiveBarrier(
-      LogArchive archive, BiConsumer<Integer, byte[]> peerSender, long instanceId, long nowNanos) {
+      LogArchive archive,
+      int nodeId,
+      BiConsumer<Integer, byte[]> peerSender,
+      long instanceId,
+      long nowNanos) {
     this.archive = archive;
+    this.nodeId = nodeId;
     this.peerSender = peerSender;
     this.instanceId = instanceId;
     nextRoundNanos = nowNanos;
@@ -95,6 +104,7 @@ public final class ArchiveBarrier {
     long previousRound = findArchivedRound(placement);
     for (Response.ArchivePosition position : response.positions()) {
       PartitionProgress progress = getProgress(position.partition());
+      progress.archivedIndex = Math.max(progress.archivedIndex, position.archivedIndex());
       if (progress.targets.size() == MAX_TARGET_COUNT) {
         progress.targets.removeLast();
       }
@@ -127,9 +137,14 @@ public final class ArchiveBarrier {
       return;
     }
     isCheckingArchive = true;
+    Map<Integer, Long> archivedIndexes = new TreeMap<>();
+    progressByPartition.forEach((id, progress) -> archivedIndexes.put(id, progress.archivedIndex));
     var _ =
         archive
             .hasSuccessor(timelineId)
+            .thenCombine(
+                archive.writeReceipt(timelineId, nodeId, archivedIndexes),
+                (hasSuccessor, _) -> hasSuccessor)
             .whenComplete(
                 (hasSuccessor, failure) -> {
                   isCheckingArchive = false;

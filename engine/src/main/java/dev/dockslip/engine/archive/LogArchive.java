@@ -1,6 +1,7 @@
 package dev.dockslip.engine.archive;
 
 import dev.dockslip.protocol.Placement;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,19 @@ public interface LogArchive {
 
   /** Finds the highest timeline in which a cluster has run, or 0 if there is none. */
   CompletableFuture<Long> findLastTimelineId();
+
+  /**
+   * Returns the latest result of {@link #findLastTimelineId}, or 0 before the first. It starts the
+   * next query if an upload interval has passed.
+   */
+  long pollLastTimelineId();
+
+  /**
+   * Stores that {@code nodeId} relies on the uploads up to {@code archivedIndexes}, by partition,
+   * so that a restore notices their loss.
+   */
+  CompletableFuture<?> writeReceipt(
+      long timelineId, int nodeId, Map<Integer, Long> archivedIndexes);
 
   /** Finds whether a restore has been planned, or a cluster has run, after {@code timelineId}. */
   CompletableFuture<Boolean> hasSuccessor(long timelineId);

@@ -11,9 +11,6 @@ public interface LogUploader {
   /** Returns why the archive lacks the recent entries, or an empty string if uploads succeed. */
   String describeProblem();
 
-  /** Returns whether the archive has a later timeline, so that this one is never uploaded again. */
-  boolean isSuperseded();
-
   /** Starts no further request. One that is in progress may still take effect. */
   void close();
 }

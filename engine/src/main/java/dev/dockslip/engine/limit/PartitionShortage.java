@@ -30,9 +30,6 @@ public record PartitionShortage(Restriction restriction, String description) {
         || (shortage != null && shortage.stopsHandlers())) {
       return shortage;
     }
-    if (archive.maxBacklogBytes() == 0) {
-      return new PartitionShortage(Restriction.INPUT, "is superseded: " + archive.problem());
-    }
     return new PartitionShortage(
         Restriction.INPUT,
         "keeps %d bytes of log for the archive, and archive.max-backlog is %d: %s"

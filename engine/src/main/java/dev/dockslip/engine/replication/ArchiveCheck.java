@@ -71,7 +71,12 @@ final class ArchiveCheck {
   }
 
   boolean permitsCampaign() {
-    return isCurrent || hasRecentMatch();
+    return (isCurrent || hasRecentMatch()) && !isSuperseded();
+  }
+
+  /** Returns whether a later timeline has started, which lacks whatever this one would still do. */
+  boolean isSuperseded() {
+    return archive != null && archive.pollLastTimelineId() > host.placement.timelineId();
   }
 
   /** Returns whether the vote of a replica that is not current counts now. Its voter repeats it. */
@@ -84,7 +89,7 @@ final class ArchiveCheck {
   }
 
   boolean isBehindArchive() {
-    return getResult() == Result.MISMATCH;
+    return getResult() == Result.MISMATCH || isSuperseded();
   }
 
   /** Accepts the log unchecked if the store does not answer. It overrides no mismatch. */
@@ -119,6 +124,10 @@ final class ArchiveCheck {
 
   /** Returns why this replica cannot be elected, or null if the archive is not the reason. */
   @Nullable String describeWait() {
+    if (archive != null && isSuperseded()) {
+      return describeLaterTimeline(archive.pollLastTimelineId())
+          + "; stop this node if the cluster was restored elsewhere, or see docs/backup.md#abandoning-a-restore";
+    }
     if (!isNeeded() || hasRecentMatch()) {
       return null;
     }
@@ -133,6 +142,11 @@ final class ArchiveCheck {
   }
 
   private record Response(Optional<ArchivedEntry> lastEntry, long lastTimelineId) {}
+
+  private static String describeLaterTimeline(long timelineId) {
+    return "the archive has timeline %016x of a later recovery or restore, which this node lacks"
+        .formatted(timelineId);
+  }
 
   private boolean isNeeded() {
     return !isCurrent
@@ -171,9 +185,7 @@ final class ArchiveCheck {
           String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
     } else if (response.lastTimelineId() > timelineId) {
       result = Result.MISMATCH;
-      resultDetail =
-          "the archive has timeline %016x of a later recovery or restore, which this node lacks"
-              .formatted(response.lastTimelineId());
+      resultDetail = describeLaterTimeline(response.lastTimelineId());
     } else {
       ArchivedEntry missing = response.lastEntry().filter(entry -> !holdsEntry(entry)).orElse(null);
       result = missing == null ? Result.MATCH : Result.MISMATCH;

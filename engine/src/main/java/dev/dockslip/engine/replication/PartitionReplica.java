@@ -128,6 +128,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     boolean isLagging =
         (commitQueue.isLagging() && !isReplacingDeadVoter())
             || leaderChoice.avoidsLeadership(listener);
+    if (archiveCheck.isSuperseded()) {
+      raft.stepDown();
+    }
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());

@@ -128,8 +128,7 @@ final class ReplicaArchiver implements UploadSource {
             /* enabled= */ true,
             Math.max(0, getWallClockMillis() - archivedTimeMillis),
             backlogBytes,
-            // Input that a superseded cluster acknowledged would be lost to its successor.
-            uploader.isSuperseded() ? 0 : archive.getMaxBacklogBytes(),
+            archive.getMaxBacklogBytes(),
             uploader.describeProblem()));
   }
 

@@ -260,7 +260,7 @@ public sealed interface Response extends Message {
    * @param enabled false if the leader has no archive, and the partition therefore no backup
    * @param lagMillis the archive has everything that was committed longer ago than this
    * @param backlogBytes the committed log that the archive lacks
-   * @param maxBacklogBytes at this backlog, input is refused; 0 if a later timeline has started
+   * @param maxBacklogBytes at this backlog, input is refused
    * @param problem why uploads fail, or empty
    */
   record ArchiveStatus(

@@ -92,7 +92,9 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Follow the plan that an earlier run has printed.")
   @Nullable Long planId;
 
-  @Option(names = "--dry-run", description = "Print what would be restored, and write nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Read and check every object, print what would be restored, and write nothing.")
   boolean isDryRun;
 
   @Mixin OutputFormat output = new OutputFormat();
@@ -118,7 +120,13 @@ final class RestoreCommand implements Callable<Integer> {
       RestoreReport report =
           RestoreReport.create(plan, /* isStored= */ planId != null || !isDryRun);
       List<String> lines = new ArrayList<>(report.formatLines());
-      if (!isDryRun) {
+      if (isDryRun) {
+        for (ServerConfiguration configuration : configurations) {
+          var _ = plan.createPlacement(configuration.placement());
+        }
+        restore.verifyPlan(plan, configurations.getFirst().workerThreadCount());
+        lines.add("Every object that the restore reads is intact.");
+      } else {
         for (ServerConfiguration configuration : configurations) {
           output.printProgress(
               "Restoring node %d by plan %s".formatted(configuration.nodeId(), report.plan()));

@@ -150,6 +150,8 @@ class RestoreCommandTest {
       store.putObject(name, Arrays.copyOf(intact, intact.length - 1));
       runCommand("restore", "--config", getFile(2), "--plan", plan)
           .expectError(name + " is truncated");
+      runCommand("restore", "--config", getFile(2), "--plan", plan, "--dry-run")
+          .expectError(name + " is truncated");
       store.putObject(name, intact);
     }
     Application application =

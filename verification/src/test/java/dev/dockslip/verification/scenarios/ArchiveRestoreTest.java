@@ -2,6 +2,7 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.RestorePlan;
@@ -436,11 +437,18 @@ class ArchiveRestoreTest extends ArchiveScenario {
                     Objects.requireNonNullElse(objects.higherKey(name), objects.firstKey())));
         default -> objects.remove(name);
       }
+      Throwable dryRunFailure =
+          catchThrowable(
+              () ->
+                  RestorePlan.load(getArchive(), planId)
+                      .verifyObjects(getArchive(), Runnable::run, Runnable::run));
       try {
         cluster.getNodes().getFirst().restoreStorage(planId);
+        assertThat(dryRunFailure).isNull();
       } catch (ArchiveException exception) {
         assertThat(exception)
             .hasMessageContainingAll(name.replaceFirst("-\\p{XDigit}{16}$", ""), problem);
+        assertThat(dryRunFailure).hasMessage(exception.getMessage());
         namedKinds.add(name.replaceFirst(".*/(log|checkpoints|rows|plans)/.*", "$1"));
       }
       objects.put(name, intact);
@@ -472,6 +480,60 @@ class ArchiveRestoreTest extends ArchiveScenario {
     store.getObjects().keySet().removeIf(name -> name.startsWith(directory));
     assertThatThrownBy(() -> savePlan(RestoreTarget.LATEST))
         .hasMessageContaining(directory + "* is missing");
+  }
+
+  /** The sender's loss would move the cut before the hold, which a resend would place again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lossOfTheNewestSegmentsIsNamedAndRepeatsNoHold(boolean losesSender) throws IOException {
+    paymentPolicy = paymentPolicy.withArchivedIntents();
+    startSenderAndReceiver();
+    Set<String> earlierNames = Set.copyOf(store.getObjects().keySet());
+    processEvent(senderKey, "hold");
+    waitUntil("the hold is sent", () -> !services.getAttempts().isEmpty());
+    destroyCluster(3);
+    String directory = getDirectory(losesSender ? senderKey : receiverKey);
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(name -> name.startsWith(directory) && !earlierNames.contains(name));
+
+    assertThatThrownBy(() -> savePlan(RestoreTarget.LATEST))
+        .hasMessageContainingAll(directory + "* is missing", "/receipts/", "--time");
+
+    restoreCluster(new RestoreTarget(null, null, getTrueTime()), 3);
+    producer = openProducer(ProducerSettings.named("main"));
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  void holdWaitsForItsReceipt() {
+    paymentPolicy = paymentPolicy.withArchivedIntents();
+    startSenderAndReceiver();
+    store.setUnavailablePrefix(getDirectory(senderKey).replaceFirst("0/$", "receipts/"));
+
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+    assertThat(services.getAttempts()).isEmpty();
+
+    store.setAvailable(true);
+    waitUntil("the hold is sent", () -> !services.getAttempts().isEmpty());
+  }
+
+  @Test
+  void lossOfTheLastTimelinesObjectIsNamed() throws IOException {
+    startCluster();
+    runFor(UPLOAD_DURATION);
+    String name =
+        getArchive().getTimelineName(restoreCluster(RestoreTarget.LATEST, 3).timelineId());
+    runFor(UPLOAD_DURATION);
+    destroyCluster(3);
+    store.getObjects().remove(name);
+
+    assertThatThrownBy(() -> savePlan(RestoreTarget.LATEST))
+        .hasMessageContaining(name + " is missing");
   }
 
   private void startSenderAndReceiver() {

@@ -99,6 +99,30 @@ class RestoreTest extends RecoveryScenario {
     assertThat(areCallsSuspended()).isTrue();
   }
 
+  /** N11: the leader misses the whole recovery, and then appends in its old term. */
+  @Test
+  void leaderThatWasPausedDuringARecoveryEnablesNoCallAndReusesNoId() {
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    processAndWait("lost");
+    SimulatedNode leader = findLeader();
+    int[] followerIds = findFollowers().stream().mapToInt(SimulatedNode::getId).toArray();
+    leader.pause();
+    startCopies(copies, followerIds);
+    recoverCluster(leader.getId());
+
+    leader.resume();
+    runFor(Duration.ofSeconds(10));
+    processAndWait("new");
+
+    assertThat(readCount("key")).isEqualTo(2);
+    assertThat(areCallsSuspended()).isTrue();
+    assertThat(services.getRequests()).containsExactly("kept", "lost");
+    enableCalls();
+    waitUntil("the call is made", () -> services.getRequests().contains("new"));
+    assertThat(services.getCallIds()).hasSize(3);
+    assertThat(invocationIds).doesNotHaveDuplicates();
+  }
+
   @Test
   void recoveryContinuesWithoutALostNode() {
     getNode(3).losePower();

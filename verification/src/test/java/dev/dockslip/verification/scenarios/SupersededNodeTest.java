@@ -42,7 +42,13 @@ class SupersededNodeTest extends ArchiveScenario {
   }
 
   @Test
-  void oldClusterRefusesInputOnceTheRestoredOneHasStarted() throws IOException {
+  void oldClusterStopsOnceTheRestoredOneHasStarted() throws IOException {
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          context.timers().set("due", Duration.ofSeconds(3));
+        };
+    timerHandler = (context, _) -> context.callAsync("text", TEXTS, "from timer");
     startCluster();
     runFor(SETTLE_DURATION);
     long timelineId = savePlan(RestoreTarget.LATEST).timelineId();
@@ -54,13 +60,20 @@ class SupersededNodeTest extends ArchiveScenario {
         .addTimeline(
             Timeline.create(
                 cluster.getPlacement().withTimelineId(timelineId), getTrueTime().toEpochMilli()));
-    runFor(archive.settings().getMaxSilence().plus(SETTLE_DURATION));
+    runFor(archive.settings().uploadInterval().plusMillis(200));
+    store.setAvailable(false);
+
     CompletableFuture<Outcome> outcome = submitEvent("key", "refused");
-    runFor(Duration.ofSeconds(3));
+    CompletableFuture<?> state = client.getStateReader().readValue(ITEMS, "key", COUNT);
+    runFor(SETTLE_DURATION);
 
     assertThat(outcome).isNotDone();
-    assertThat(readCount("key")).isEqualTo(1);
-    assertThat(readPartitionStatus().inputRefusal())
-        .contains("restored or recovered as timeline " + Timeline.formatId(timelineId));
+    assertThat(state).isNotDone();
+    assertThat(services.getAttempts()).isEmpty();
+    assertThat(cluster.findLeader(0)).isEmpty();
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertThat(node.listWaitReasons())
+          .anyMatch(reason -> reason.contains("timeline " + Timeline.formatId(timelineId)));
+    }
   }
 }

@@ -1,0 +1,43 @@
+package dev.dockslip.archive.restore;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.Receipt;
+import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.Timeline;
+import java.io.IOException;
+import java.util.Map;
+
+/** Finds the loss of the newest objects, to which no later object of their stream refers. */
+final class LostObjectCheck {
+  private static final String REMEDY =
+      "Calls with archived intents may have been sent since. Replace the objects from a copy, or restore with --time and the current time, which suspends all calls";
+
+  private LostObjectCheck() {}
+
+  /** Refuses {@code timelineId}, the last listed one, if it is known to have had a later point. */
+  static void checkTimeline(Archive archive, long timelineId) throws IOException {
+    for (long id : archive.listTimelineDirectories()) {
+      // A timeline is listed before its first upload.
+      if (id > timelineId) {
+        throw ArchiveException.forObject(
+            archive.getTimelineName(id),
+            "is missing, but timeline %s has objects. %s".formatted(Timeline.formatId(id), REMEDY));
+      }
+    }
+    for (Receipt receipt : archive.readReceipts(timelineId)) {
+      for (Map.Entry<Integer, Long> confirmed : receipt.archivedIndexes().entrySet()) {
+        ArchiveStream stream = archive.findLastStream(timelineId, confirmed.getKey());
+        SegmentRange last = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
+        long lastIndex = last == null ? 0 : last.lastIndex();
+        if (lastIndex < confirmed.getValue()) {
+          throw ArchiveException.forObject(
+              archive.getPartitionDirectory(timelineId, confirmed.getKey()) + "*",
+              "is missing: the log ends at index %d, and %s confirms index %d. %s"
+                  .formatted(lastIndex, receipt.name(), confirmed.getValue(), REMEDY));
+        }
+      }
+    }
+  }
+}
