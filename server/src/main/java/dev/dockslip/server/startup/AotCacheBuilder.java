@@ -120,7 +120,8 @@ public final class AotCacheBuilder {
   private static List<String> createCommand(List<String> prefix, Path newFile) {
     List<String> command = new ArrayList<>(List.of("env", "-i"));
     for (String name : INHERITED_VARIABLES) {
-      if (System.getenv(name) instanceof String value) {
+      String value = System.getenv(name);
+      if (value != null) {
         command.add(name + "=" + value);
       }
     }
