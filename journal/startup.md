@@ -165,6 +165,13 @@ so that it fits beside a marking cycle in a heap of 512 MiB.
 On four busy cores it took 98 s and 113 CPU seconds, which is too much beside a live node. With 1,260 events it took
 20 s and 39 CPU seconds, for 66 MB. Picocli's classes are too old for the JVM to archive. TLS is not trained.
 
+One empty node of `dockslip server`, with a heap of 1 GiB on four cores of a busy machine, alternating:
+
+| | until ready, s | the node's CPU seconds by then |
+| --- | --- | --- |
+| Without the cache | 5.0, 4.5, 4.6 | 9.6, 8.3, 10.4 |
+| With it, including the first JVM's time | 3.8, 3.2, 2.5 | 5.9, 5.7, 6.2 |
+
 The JVM refuses a cache for a class path with a directory, so the tests' nodes have none and CI is no faster. The
 benchmark and the full fault scenarios train once per build, before their nodes start. They therefore measure a node
 that has run before on this JDK and release, and not the first start after an upgrade.
@@ -172,3 +179,15 @@ that has run before on this JDK and release, and not the first start after an up
 **The heap.** On this virtual machine, `java -version` with `AlwaysPreTouch` and 4 GiB took 6.5 s, and 0.64 s when
 repeated at once, against 0.21 s without. Presumably the host takes back the pages that a guest has freed, so a restart after
 some seconds pays the higher price.
+
+## Not built: warming the application's code
+
+A follower could run a sample of committed records through the real handlers. We designed that, but did not build it,
+because our machine was too busy to show a gain. The leadership ramp and the built-in warm-up therefore stay.
+
+- Take only records that succeeded on the leader, under this node's application version, and only a key's first
+  record in an entry that follows the applied index. The follower's main row is then exactly the state before it.
+- Run them on one guarded thread with a copy of that row. Abort a run that reads another row, so that no handler sees
+  a state that its key never had. Stop for good at the first violation, and at the node's first leadership.
+- It cannot help the first live traffic after a preload: no record of the new event types exists yet.
+- It is visible to users, since a handler's log lines and static fields would change on followers too.
