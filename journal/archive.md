@@ -1,7 +1,7 @@
 # The archive
 
 The archive was built twice. The first version never reached main; its figures and the commits that they cite are marked
-*first version*. [Not built again](#not-built-again) keeps what it learned about journals, expiry and erasure.
+*first version*. [Not built again](#not-built-again) keeps what it learned about per-type retention and erasure.
 
 ## Problem
 
@@ -146,10 +146,31 @@ open again. The cluster was at 92% of its cores, and the two bad runs with the a
 backlog from before the measurement. Suspects, none of them checked: the checkpoints that follow the preload (2.3 of the archive's 7.9 GiB), and
 the archive's fsyncs on the log's disk. Start with a rate that leaves slack, and the archive on another disk.
 
+## Journals in the archive
+
+A scan that misses an entry in the log reads it from the archive by two ranged reads, [as the first version chose](#journals). Nothing more is written, so
+events cost what they did. A restore continues its source's indexes, so the plan says which timeline has an index. A recovery stores no such point, and its
+earlier stream can have diverged, so the archived part ends there.
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Where does the request wait? | On threads of its own | Inside `LogWindow`: the scan threads also load rows, and a slow store would stop handlers |
+| What does a failed read return? | The records so far, with a page token; the next page fails | `truncated`: claims that records are gone. An error at once: hides the local records during an outage |
+| Where does a retry start? | At the nearest cached position. The simulation found this: a page token that the leader had not cached needed all newer records without one failed request, and timed out | At the newest record |
+| How is the segment found? | One listing of 1,000 names around the index, cached | A search per record: 20 listings |
+
+## Expiry
+
+`backup expire` plans the restore at the oldest kept time, reads all of its objects, and deletes what precedes its checkpoints. Consistent cuts are closed under
+the maximum, so a later time has a cut that is no earlier in any partition. That replaces the first version's barrier, needs no running cluster, and leaves the nodes
+without permission to delete. A wrong clock can shorten the retention, but never takes the latest point. The price is a daily job, which reads one restore's worth of objects.
+
+The manifest mirror stays. It repairs a node's own state store, which a cluster without an archive has no other source for, and a restore loses the last second.
+
 ## Not built again
 
-All of this is from the first version. Segments already have the layout for ranged reads. Expiry must wait for a barrier too. Otherwise one partition
-that lags would lose the others' points that it needs.
+All of this is from the first version. Retention per key type, journals of deleted keys and erasure are still missing. Deltas are undone on the key's current
+data, so a deleted key needs its last data and record index kept.
 
 ### Journals
 

@@ -164,6 +164,48 @@ public final class Archive {
     return null;
   }
 
+  /** Lists the streams of all partitions of a timeline, including those of split children. */
+  public List<ArchiveStream> listStreams(long timelineId) throws IOException {
+    List<ArchiveStream> streams = new ArrayList<>();
+    for (String name : store.listDirectories(getName("", timelineId) + "/")) {
+      if (name.matches("[0-9]{1,9}")) {
+        int partition = Integer.parseInt(name);
+        String directory = getPartitionDirectory(timelineId, partition);
+        for (String recovery : store.listDirectories(directory)) {
+          streams.add(
+              getStream(timelineId, partition, (int) Names.parseNumber(directory, recovery)));
+        }
+      }
+    }
+    return streams;
+  }
+
+  /**
+   * Lists all objects of the timelines before {@code timelineId}. Their {@link Timeline} objects
+   * come first, so that no listed timeline is partly deleted.
+   */
+  public List<String> listObjectsBefore(long timelineId) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String kind : List.of(TIMELINES, PLANS)) {
+      listIds(kind).stream()
+          .filter(id -> id < timelineId)
+          .forEach(id -> names.add(getName(kind, id)));
+    }
+    for (long id : listTimelineDirectories()) {
+      if (id < timelineId) {
+        names.addAll(listObjectsBelow(getName("", id) + "/"));
+      }
+    }
+    return names;
+  }
+
+  /** Deletes the objects in the order of {@code names}. */
+  public void deleteObjects(List<String> names) throws IOException {
+    for (String name : names) {
+      store.deleteObject(name);
+    }
+  }
+
   /** Returns the last entry of {@link #findLastStream}, or null. */
   public @Nullable ArchivedEntry findLastEntry(long timelineId, int partition) throws IOException {
     ArchiveStream stream = findLastStream(timelineId, partition);
@@ -181,6 +223,17 @@ public final class Archive {
 
   ObjectStore getStore() {
     return store;
+  }
+
+  List<String> listObjectsBelow(String directory) throws IOException {
+    List<String> names = new ArrayList<>();
+    store
+        .listObjects(directory, "", Integer.MAX_VALUE)
+        .forEach(name -> names.add(directory + name));
+    for (String child : store.listDirectories(directory)) {
+      names.addAll(listObjectsBelow(directory + child + "/"));
+    }
+    return names;
   }
 
   ByteReader readBody(String name) throws IOException {

@@ -3,6 +3,7 @@ package dev.dockslip.archive;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.raft.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,59 @@ public final class ArchiveStream {
       }
     }
     return chain.reversed();
+  }
+
+  /** Lists all segments, newest first. */
+  public List<SegmentRange> listAllSegments() throws IOException {
+    return listSegments(Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  /** Lists segments near {@code index}. If any segment has that entry, one of these has. */
+  public List<SegmentRange> listSegmentsAround(long index) throws IOException {
+    // One page usually reaches from a little above the index to far below it.
+    List<SegmentRange> page = listSegments(index + PAGE_SIZE / 4, PAGE_SIZE);
+    long maxLastIndex = index + Segment.MAX_ENTRY_COUNT;
+    while (maxLastIndex >= index && page.stream().noneMatch(range -> range.contains(index))) {
+      page = listSegments(maxLastIndex, PAGE_SIZE);
+      maxLastIndex =
+          page.size() < PAGE_SIZE ? -1 : Math.min(maxLastIndex - 1, page.getLast().lastIndex());
+    }
+    return page;
+  }
+
+  /** Reads one entry of the segment {@code range}. Returns null if that segment is missing. */
+  public @Nullable Entry readEntry(SegmentRange range, long index) throws IOException {
+    return Segment.fetchEntry(store, getSegmentName(range), index);
+  }
+
+  /** Lists the indexes of all checkpoints, newest first. */
+  public List<Long> listCheckpointIndexes() throws IOException {
+    List<Long> indexes = new ArrayList<>();
+    for (String name : store.listObjects(checkpointDirectory, "", Integer.MAX_VALUE)) {
+      indexes.add(~Names.parseNumber(checkpointDirectory, name));
+    }
+    return indexes;
+  }
+
+  /**
+   * Lists the objects that a restore from the checkpoint at {@code index} or a later one does not
+   * read. Manifests come first, so that none outlives the objects that it needs.
+   */
+  public List<String> listObjectsBefore(long index) throws IOException {
+    List<String> names = new ArrayList<>();
+    listCheckpointIndexes().reversed().stream()
+        .filter(checkpointIndex -> checkpointIndex < index)
+        .forEach(checkpointIndex -> names.add(getCheckpointName(checkpointIndex)));
+    String rowDirectory = directory + "rows/";
+    for (String upload : store.listDirectories(rowDirectory)) {
+      if (~Names.parseNumbers(rowDirectory, upload, 2)[0] < index) {
+        names.addAll(archive.listObjectsBelow(rowDirectory + upload + "/"));
+      }
+    }
+    listAllSegments().reversed().stream()
+        .filter(range -> range.lastIndex() < index)
+        .forEach(range -> names.add(getSegmentName(range)));
+    return names;
   }
 
   public ArchiveException createMissingSegmentException(long lastIndex) {

@@ -1,12 +1,15 @@
 package dev.dockslip.archive;
 
+import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.raft.Entry;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive committed entries of a partition. An empty segment starts a stream, or shows that an
@@ -21,7 +24,14 @@ import java.util.List;
  * therefore be read and verified by a ranged read.
  */
 public record Segment(SegmentHeader header, List<Entry> entries) {
+  /** Bounds an uploader's work on the event loop, and the search for an entry's segment. */
+  public static final int MAX_ENTRY_COUNT = 16_384;
+
   private static final int ENTRY_OVERHEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
+
+  /** Covers the header of a segment with a few thousand entries. */
+  private static final int EXPECTED_HEADER_BYTES = 16 << 10;
+
   private static final Entry.Type[] ENTRY_TYPES = Entry.Type.values();
 
   static Segment decode(String name, byte[] contents) throws ArchiveException {
@@ -40,6 +50,31 @@ public record Segment(SegmentHeader header, List<Entry> entries) {
           readEntry(name, reader, header.getPrevious().index() + entries.size() + 1, length));
     }
     return new Segment(header, entries);
+  }
+
+  /** Reads the entry at {@code index} by ranged reads. Returns null if the object is missing. */
+  static @Nullable Entry fetchEntry(ObjectStore store, String name, long index) throws IOException {
+    byte[] start = store.getRange(name, 0, EXPECTED_HEADER_BYTES);
+    if (start == null) {
+      return null;
+    }
+    int offset = ObjectFormat.getEncodedBytes(name, start);
+    if (offset > start.length) {
+      start = Archive.checkPresent(name, store.getRange(name, 0, offset));
+    }
+    ByteReader body = ObjectFormat.decode(name, start);
+    int position = (int) (index - SegmentHeader.readFrom(body).getPrevious().index() - 1);
+    List<Integer> lengths = body.readList(ByteReader::readVarintAsInt);
+    for (int length : lengths.subList(0, position)) {
+      offset += length + ENTRY_OVERHEAD_BYTES;
+    }
+    int length = lengths.get(position);
+    byte[] contents =
+        Archive.checkPresent(name, store.getRange(name, offset, length + ENTRY_OVERHEAD_BYTES));
+    if (contents.length < length + ENTRY_OVERHEAD_BYTES) {
+      throw ArchiveException.forObject(name, "is truncated: it lacks entry " + index);
+    }
+    return readEntry(name, new ByteReader(contents), index, length);
   }
 
   public SegmentRange getRange() {

@@ -19,6 +19,10 @@ public record SegmentRange(long previousIndex, long lastIndex) {
     return Names.formatNumber(~lastIndex) + "-" + Names.formatNumber(~previousIndex);
   }
 
+  public boolean contains(long index) {
+    return previousIndex < index && index <= lastIndex;
+  }
+
   public boolean isEmpty() {
     return previousIndex == lastIndex;
   }

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the records of a key's committed invocations, newest first, as far back as its leader's log
- * reaches. A first page includes every invocation that committed before the read began.
- * Thread-safe.
+ * or the archive reaches. A first page includes every invocation that committed before the read
+ * began. Thread-safe.
  */
 public final class JournalReader {
   private final Router router;

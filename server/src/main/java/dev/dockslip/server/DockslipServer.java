@@ -303,6 +303,7 @@ public final class DockslipServer implements AutoCloseable {
             eventLoop,
             startThreadPool("archive", ARCHIVE_THREAD_COUNT),
             startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT),
+            startThreadPool("archive-journals", ARCHIVE_THREAD_COUNT),
             wallClockNanos,
             new SplittableRandom(new SecureRandom().nextLong())));
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -60,6 +61,11 @@ public final class RestorePlanner {
     for (Timeline.PartitionRange partition : timeline.partitions()) {
       streamEnds.put(partition.id(), readStreamEnd(partition.id()));
     }
+  }
+
+  /** Returns a plan that only describes the cut of {@code target}, and is never stored. */
+  public static RestorePlan previewPlan(Archive archive, RestoreTarget target) throws IOException {
+    return new RestorePlanner(archive, archive, target).createPlan(Instant.EPOCH, new Random(0));
   }
 
   /** Returns the plan, without writing it. {@code now} and {@code random} make its timeline id. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -58,7 +59,16 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void deleteObject(String name) throws IOException {
-    Files.deleteIfExists(resolveName(name));
+    // Like a prefix in S3, a directory ends with its last object.
+    try {
+      for (Path path = resolveName(name);
+          !path.equals(root);
+          path = requireNonNull(path.getParent())) {
+        Files.deleteIfExists(path);
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // Other objects remain in it.
+    }
   }
 
   @Override

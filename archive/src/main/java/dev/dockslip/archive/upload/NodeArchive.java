@@ -2,11 +2,13 @@ package dev.dockslip.archive.upload;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.Timeline;
+import dev.dockslip.archive.restore.ArchivedLogReader;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,7 @@ public final class NodeArchive implements LogArchive {
   /** The checkpoints that the node is uploading. Each keeps deleted rows on its disk. */
   int checkpointUploadCount;
 
+  private final ArchivedLogReader logReader;
   private long lastTimelineId;
   private boolean isPolling;
   private long nextPollNanos;
@@ -31,6 +34,7 @@ public final class NodeArchive implements LogArchive {
     this.archive = archive;
     this.settings = settings;
     this.environment = environment;
+    logReader = new ArchivedLogReader(archive);
     nextPollNanos = environment.eventLoop().getNanoTime();
   }
 
@@ -60,6 +64,14 @@ public final class NodeArchive implements LogArchive {
   @Override
   public CompletableFuture<Optional<ArchivedEntry>> findLastEntry(long timelineId, int partition) {
     return runQuery(() -> Optional.ofNullable(archive.findLastEntry(timelineId, partition)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<Entry>> readEntry(
+      long timelineId, int partition, int recoveryId, long index) {
+    return environment.runRequest(
+        environment.journalExecutor(),
+        () -> Optional.ofNullable(logReader.readEntry(timelineId, partition, recoveryId, index)));
   }
 
   @Override

@@ -40,9 +40,6 @@ import org.slf4j.LoggerFactory;
 final class PartitionUploader implements LogUploader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionUploader.class);
 
-  /** Bounds the event loop's work for a {@link LogWindow}. */
-  private static final int MAX_SEGMENT_ENTRY_COUNT = 16_384;
-
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final String NO_BASE = "its first checkpoint is still being uploaded";
@@ -249,7 +246,7 @@ final class PartitionUploader implements LogUploader {
       return;
     }
     lastUploadNanos = getNanoTime();
-    long lastIndex = Math.min(commitIndex, start.getIndex() + MAX_SEGMENT_ENTRY_COUNT);
+    long lastIndex = Math.min(commitIndex, start.getIndex() + Segment.MAX_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
     runRequest(
         () -> {

@@ -15,12 +15,14 @@ import java.util.random.RandomGenerator;
  *
  * @param segmentExecutor runs the requests for the log, which block on the store
  * @param checkpointExecutor runs the uploads of rows, which would otherwise delay segments
+ * @param journalExecutor runs the reads of journals, which would delay them too
  * @param random used on the event loop only
  */
 public record UploadEnvironment(
     EventLoop eventLoop,
     Executor segmentExecutor,
     Executor checkpointExecutor,
+    Executor journalExecutor,
     LongSupplier wallClockNanos,
     RandomGenerator random) {
   /** Runs {@code request} on {@code executor}, and completes the result on the event loop. */

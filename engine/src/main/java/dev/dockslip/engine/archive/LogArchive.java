@@ -1,6 +1,7 @@
 package dev.dockslip.engine.archive;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.Entry;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,10 @@ public interface LogArchive {
 
   /** Finds the last entry of {@code partition}, among those of its highest recovery id. */
   CompletableFuture<Optional<ArchivedEntry>> findLastEntry(long timelineId, int partition);
+
+  /** Reads an entry of a partition's history, unless it has expired or was never uploaded. */
+  CompletableFuture<Optional<Entry>> readEntry(
+      long timelineId, int partition, int recoveryId, long index);
 
   /** Finds the highest timeline in which a cluster has run, or 0 if there is none. */
   CompletableFuture<Long> findLastTimelineId();

@@ -1,6 +1,10 @@
 package dev.dockslip.engine.history;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +29,23 @@ public final class HistoryCache {
     histories.put(position, new KeyHistory(history));
   }
 
-  /** Returns a copy of the history at {@code position}, or null. */
-  synchronized @Nullable KeyHistory get(JournalPosition position) {
-    KeyHistory history = histories.get(position);
-    return history == null ? null : new KeyHistory(history);
+  /**
+   * Returns the cached position from which a scan reaches {@code target} soonest, among those up to
+   * {@code maxIndex}, with a copy of its history. Returns null if there is none.
+   */
+  synchronized Map.@Nullable Entry<JournalPosition, KeyHistory> findStart(
+      JournalPosition target, long maxIndex) {
+    JournalPosition start =
+        histories.containsKey(target)
+            ? target
+            : histories.keySet().stream()
+                .filter(position -> position.keyId().equals(target.keyId()))
+                .filter(position -> position.estimatedIndex() > target.estimatedIndex())
+                .filter(position -> position.estimatedIndex() <= maxIndex)
+                .min(Comparator.comparingLong(JournalPosition::estimatedIndex))
+                .orElse(null);
+    return start == null
+        ? null
+        : Map.entry(start, new KeyHistory(requireNonNull(histories.get(start))));
   }
 }

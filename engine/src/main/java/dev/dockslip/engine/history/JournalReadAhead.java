@@ -96,6 +96,11 @@ final class JournalReadAhead {
     }
 
     @Override
+    public boolean readsArchive() {
+      return true;
+    }
+
+    @Override
     public long getNextIndex() {
       return nextIndex;
     }

@@ -9,6 +9,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,14 +67,15 @@ public final class JournalScan implements LogScan {
         request.pageToken().length == 0
             ? head
             : JournalPosition.decodeToken(keyId, request.pageToken());
-    KeyHistory cached = historyCache.get(pageStart);
-    history = cached != null ? cached : new KeyHistory(row);
+    Map.Entry<JournalPosition, KeyHistory> cached =
+        historyCache.findStart(pageStart, row.lastRecordIndex);
+    history = cached != null ? cached.getValue() : new KeyHistory(row);
     boolean isDeleted =
         row.lastRecordIndex == 0 || pageStart.estimatedIndex() < row.firstRecordIndex;
     if (isDeleted) {
       scanStart = new JournalPosition(keyId, 0, 0);
     } else {
-      scanStart = cached != null ? pageStart : head;
+      scanStart = cached != null ? cached.getKey() : head;
     }
     estimatedIndex = scanStart.estimatedIndex();
     skipCount = scanStart.skipCount();
@@ -131,6 +133,25 @@ public final class JournalScan implements LogScan {
   }
 
   @Override
+  public boolean readsArchive() {
+    return true;
+  }
+
+  /** The records found so far stay readable while the archive is down, and a retry resumes here. */
+  @Override
+  public Response finishAfterFailure(Response.Failure failure) {
+    JournalPosition position = new JournalPosition(keyId, estimatedIndex, skipCount);
+    if (!position.equals(scanStart)) {
+      historyCache.put(position, history);
+    }
+    if (records.isEmpty()) {
+      readAhead.stopScans();
+      return failure;
+    }
+    return createPage(new NextPage(position, null), /* isTruncated= */ false);
+  }
+
+  @Override
   public @Nullable LogScan takeReadAhead() {
     LogScan scan = sectionScan;
     sectionScan = null;
@@ -180,7 +201,7 @@ public final class JournalScan implements LogScan {
   }
 
   /** The first record of the next page has the state that this page starts from. */
-  private record NextPage(JournalPosition position, StoredRecord firstRecord) {}
+  private record NextPage(JournalPosition position, @Nullable StoredRecord firstRecord) {}
 
   private Response createPage(@Nullable NextPage next, boolean isTruncated) {
     readAhead.stopScans();

@@ -34,6 +34,16 @@ public interface LogScan {
    */
   @Nullable Response visitEntry(@Nullable Entry entry);
 
+  /** Returns whether the entries that the log no longer retains are read from the archive. */
+  default boolean readsArchive() {
+    return false;
+  }
+
+  /** Returns the answer if the next entry cannot be read now, because of {@code failure}. */
+  default Response finishAfterFailure(Response.Failure failure) {
+    return failure;
+  }
+
   /**
    * Returns a scan that reads ahead for this one, if the last visit has found where one can start.
    * It may run concurrently, and its answer is discarded.

@@ -4,12 +4,16 @@ import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogWindow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a partition's {@link LogScan}s. The event loop only opens a {@link LogWindow}, and the scan
@@ -19,6 +23,7 @@ import java.util.function.Consumer;
 final class LogScanner {
   private static final int MAX_SCAN_COUNT = 8;
   private static final long RETRY_AFTER_MILLIS = 10;
+  private static final long ARCHIVE_RETRY_AFTER_MILLIS = 500;
 
   /** Opening a window copies its index, so windows start small and grow. */
   private static final int MIN_WINDOW_ENTRY_COUNT = 512;
@@ -37,14 +42,25 @@ final class LogScanner {
     LogWindow openWindow(long firstIndex, long lastIndex);
   }
 
+  /** Reads an entry that the log no longer retains. Called on the event loop. */
+  interface ArchiveSource {
+    CompletableFuture<Optional<Entry>> readEntry(long logIndex);
+  }
+
   private final WindowSource windowSource;
+  private final ArchiveSource archiveSource;
   private final PartitionEnvironment environment;
   private final Semaphore scanPermits;
   private final AtomicInteger prefetchCount = new AtomicInteger();
   private int scanCount;
 
-  LogScanner(WindowSource windowSource, PartitionEnvironment environment, Semaphore scanPermits) {
+  LogScanner(
+      WindowSource windowSource,
+      ArchiveSource archiveSource,
+      PartitionEnvironment environment,
+      Semaphore scanPermits) {
     this.windowSource = windowSource;
+    this.archiveSource = archiveSource;
     this.environment = environment;
     this.scanPermits = scanPermits;
   }
@@ -136,20 +152,65 @@ final class LogScanner {
               .execute(() -> scheduleTask(scan, new Window(index, entryCount), completion));
           return;
         }
-        response = scan.visitEntry(window.entries.readEntry(index));
+        Entry entry = window.entries.readEntry(index);
+        if (entry == null && scan.readsArchive()) {
+          environment
+              .eventLoop()
+              .execute(() -> visitArchivedEntry(scan, index, window, completion));
+          return;
+        }
+        response = scan.visitEntry(entry);
       }
-      LogScan readAhead = scan.takeReadAhead();
-      if (readAhead != null) {
-        window.referenceCount.incrementAndGet();
-        scheduleTask(readAhead, window, _ -> {});
-      }
-      if (response != null) {
-        window.releaseReference();
-        completion.accept(response);
+      if (finishStep(scan, response, window, completion)) {
         return;
       }
     }
     scheduleTask(scan, window, completion);
+  }
+
+  /** Starts any read-ahead. Returns whether {@code response} has completed the scan. */
+  private boolean finishStep(
+      LogScan scan, @Nullable Response response, Window window, Consumer<Response> completion) {
+    LogScan readAhead = scan.takeReadAhead();
+    if (readAhead != null) {
+      window.referenceCount.incrementAndGet();
+      scheduleTask(readAhead, window, _ -> {});
+    }
+    if (response != null) {
+      window.releaseReference();
+      completion.accept(response);
+    }
+    return response != null;
+  }
+
+  /** No scan thread waits for the store, since those threads also load rows. */
+  private void visitArchivedEntry(
+      LogScan scan, long logIndex, Window window, Consumer<Response> completion) {
+    var _ =
+        archiveSource
+            .readEntry(logIndex)
+            .whenComplete(
+                (entry, failure) ->
+                    environment
+                        .scanExecutor()
+                        .execute(
+                            () -> {
+                              Response response =
+                                  failure == null
+                                      ? scan.visitEntry(entry.orElse(null))
+                                      : scan.finishAfterFailure(createArchiveFailure(failure));
+                              if (!finishStep(scan, response, window, completion)) {
+                                visitEntries(scan, window, completion);
+                              }
+                            }));
+  }
+
+  private static Response.Failure createArchiveFailure(Throwable cause) {
+    return new Response.Failure(
+        ErrorCode.OVERLOADED,
+        "the journal continues in the archive, which cannot be read: " + cause.getMessage(),
+        0,
+        ARCHIVE_RETRY_AFTER_MILLIS);
   }
 
   private void sendResponse(Caller caller, Response response) {

@@ -100,7 +100,10 @@ public final class Partition implements ReplicaListener {
     requestMemory = services.memoryBudgets().openAccount(MemoryUse.QUEUED_REQUESTS);
     logScanner =
         new LogScanner(
-            replica::openCommittedWindow, services.environment(), services.scanPermits());
+            replica::openCommittedWindow,
+            replica::readArchivedEntry,
+            services.environment(),
+            services.scanPermits());
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     lastActiveNanos = nextReclamationNanos;

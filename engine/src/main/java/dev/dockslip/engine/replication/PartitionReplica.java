@@ -20,6 +20,8 @@ import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -467,6 +469,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       checkpointIndex = store.getCheckpoint().index();
       releaseLog();
     }
+  }
+
+  @Override
+  public CompletableFuture<Optional<Entry>> readArchivedEntry(long index) {
+    return archiver.readEntry(index);
   }
 
   @Override

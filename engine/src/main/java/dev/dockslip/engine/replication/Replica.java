@@ -1,8 +1,11 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** One partition's Raft group, as its state machine sees it. Called on the event loop. */
 public interface Replica {
@@ -23,6 +26,11 @@ public interface Replica {
 
   /** Opens the committed and retained entries from {@code firstIndex} to {@code lastIndex}. */
   LogWindow openCommittedWindow(long firstIndex, long lastIndex);
+
+  /** Reads a committed entry from the archive, if that has it. Fails if the store does. */
+  default CompletableFuture<Optional<Entry>> readArchivedEntry(long index) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /**
    * Returns whether this replica leads in {@code term} and a majority has answered a heartbeat so

@@ -9,12 +9,15 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.RaftNode;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotReader;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +94,18 @@ final class ReplicaArchiver implements UploadSource {
     return isProgressConfirmed && isUploaderCurrent() && findCommitTimeMillis() != 0
         ? Optional.of(new Response.ArchivePosition(partition, raft.getCommitIndex(), archivedIndex))
         : Optional.empty();
+  }
+
+  /** See {@link Replica#readArchivedEntry}. */
+  CompletableFuture<Optional<Entry>> readEntry(long index) {
+    long timelineId = host.placement.timelineId();
+    // Every founding has timeline 0, so its objects can be those of another cluster with this id.
+    if (archive == null
+        || index > archivedIndex
+        || (timelineId == 0 && confirmedLocationId != archive.getLocationId())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return archive.readEntry(timelineId, partition, Terms.getRecoveryId(raft.getTerm()), index);
   }
 
   /** Returns whether a node that shuts down has nothing left that it could upload. */

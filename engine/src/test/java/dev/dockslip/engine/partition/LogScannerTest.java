@@ -13,7 +13,9 @@ import dev.dockslip.storage.log.LogWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -78,7 +80,11 @@ class LogScannerTest {
   }
 
   private LogScanner createScanner() {
-    return new LogScanner(this::openWindow, new Environment(), scanPermits);
+    return new LogScanner(
+        this::openWindow,
+        _ -> CompletableFuture.completedFuture(Optional.empty()),
+        new Environment(),
+        scanPermits);
   }
 
   private void startPrefetch(long... indexes) {

@@ -59,6 +59,7 @@ public final class DockslipCommand {
           NodeCommands.MarkRestored.class,
           RecoverCommand.class,
           RecoveryCommands.SkipArchiveCheck.class,
+          BackupCommands.class,
           RestoreCommand.class,
           RecoveryCommands.EnableCalls.class);
 

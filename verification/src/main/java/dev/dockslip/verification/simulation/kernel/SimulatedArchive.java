@@ -29,6 +29,6 @@ public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settin
     return new NodeArchive(
         new Archive(store, clusterId),
         settings,
-        new UploadEnvironment(process, executor, executor, wallClockNanos, random));
+        new UploadEnvironment(process, executor, executor, executor, wallClockNanos, random));
   }
 }

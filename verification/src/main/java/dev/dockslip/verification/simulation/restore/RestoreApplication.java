@@ -13,6 +13,7 @@ import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.JournalRecord;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,19 @@ final class RestoreApplication {
   /** Returns the steps that {@code event} causes, starting with itself. */
   static List<String> listSteps(String event) {
     return List.of(event, event + MESSAGE, event + TIMER, event + LAST_MESSAGE);
+  }
+
+  /** Returns the steps that the invocations of {@code records} have appended. */
+  static List<String> listRecordedSteps(List<JournalRecord> records) {
+    return records.stream()
+        .map(JournalRecord::trigger)
+        .filter(trigger -> !(trigger instanceof JournalRecord.CallResult))
+        .map(
+            trigger ->
+                trigger instanceof JournalRecord.Timer timer
+                    ? timer.name() + TIMER
+                    : new String(trigger.payload(), UTF_8))
+        .toList();
   }
 
   static String getEvent(String step) {

@@ -20,6 +20,7 @@ final class RestoreHistory {
   private static final String ONE_ID_PER_HOLD = "OneIdPerHold";
   private static final String IDS_NEVER_REUSED = "IdsNeverReused";
   private static final String CALLS_SUSPENDED = "CallsSuspended";
+  private static final String JOURNAL_MATCHES_STATE = "JournalMatchesState";
 
   private final Map<String, String> requestsByCallId = new HashMap<>();
   private final Map<String, String> callIdsByHold = new HashMap<>();
@@ -108,6 +109,16 @@ final class RestoreHistory {
       found.addAll(checkPrefixes(steps, source));
     }
     return found;
+  }
+
+  /** Checks that a key's journal has its {@code steps}, or the last ones if it is truncated. */
+  void checkJournal(List<String> steps, List<String> recordedSteps, boolean isTruncated) {
+    int firstIndex = isTruncated ? Math.max(0, steps.size() - recordedSteps.size()) : 0;
+    if (!recordedSteps.equals(steps.subList(firstIndex, steps.size()))) {
+      addViolation(
+          JOURNAL_MATCHES_STATE,
+          "the journal has %s, and the state %s".formatted(recordedSteps, steps));
+    }
   }
 
   void addViolation(String checker, String description) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
@@ -57,8 +58,7 @@ final class RestoreOperator {
               return plan;
             });
       } catch (ArchiveException refusal) {
-        if (!String.valueOf(refusal.getMessage())
-            .matches(".*(has no backup in this|no consistent cut|starts at).*")) {
+        if (!isWithoutBackup(refusal)) {
           throw refusal;
         }
         simulator.incrementCounter("restore.incomplete_timelines");
@@ -68,6 +68,26 @@ final class RestoreOperator {
     throw requireNonNull(firstRefusal);
   }
 
+  /** Tries once to keep only the points from {@code time} on. A failure leaves it half done. */
+  void expireObjects(Archive archive, Instant time) throws ArchiveException {
+    try {
+      List<String> names =
+          ArchiveExpiry.listExpiredObjects(archive, time, Runnable::run, Runnable::run);
+      archive.deleteObjects(
+          simulator.drawChance(0.3)
+              ? names.subList(0, simulator.getRandom().nextInt(names.size() + 1))
+              : names);
+      simulator.incrementCounter(names.isEmpty() ? "restore.empty_expiries" : "restore.expiries");
+    } catch (ArchiveException refusal) {
+      if (!isWithoutBackup(refusal)
+          && !String.valueOf(refusal.getMessage()).contains("has not started its cluster")) {
+        throw refusal;
+      }
+    } catch (IOException _) {
+      simulator.incrementCounter("restore.failed_expiries");
+    }
+  }
+
   void restoreNode(SimulatedNode node, long planId) throws IOException {
     var _ =
         repeatStep(
@@ -75,6 +95,11 @@ final class RestoreOperator {
               node.restoreStorage(planId);
               return true;
             });
+  }
+
+  private static boolean isWithoutBackup(ArchiveException refusal) {
+    return String.valueOf(refusal.getMessage())
+        .matches(".*(has no backup in this|no consistent cut|starts at).*");
   }
 
   private interface Step<T> {

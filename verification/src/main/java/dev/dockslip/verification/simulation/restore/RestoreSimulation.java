@@ -3,12 +3,14 @@ package dev.dockslip.verification.simulation.restore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
@@ -39,6 +41,7 @@ public final class RestoreSimulation {
   private static final String RESTORE_COMPLETES = "RestoreCompletes";
 
   private static final int RESTORE_COUNT = 3;
+  private static final int JOURNAL_PAGE_SIZE = 10;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> PRODUCER_NAMES = List.of("left", "right");
@@ -95,7 +98,7 @@ public final class RestoreSimulation {
       for (int count = 0; count < RESTORE_COUNT && history.getViolations().isEmpty(); count++) {
         waitUntilArchived();
         Instant startTime = getTime();
-        runLoadUntilDisaster();
+        runLoadUntilDisaster(startTime);
         RestorePlan plan =
             restoreCluster(simulator.drawChance(0.25) ? drawTimeAfter(startTime) : null);
         if (simulator.drawChance(0.25)) {
@@ -130,7 +133,7 @@ public final class RestoreSimulation {
     }
   }
 
-  private void runLoadUntilDisaster() {
+  private void runLoadUntilDisaster(Instant startTime) throws ArchiveException {
     producers.forEach(producer -> producer.setGrowing(true));
     producers.forEach(producer -> producer.start(cluster));
     FaultInjector faults =
@@ -141,7 +144,11 @@ public final class RestoreSimulation {
             FAULT_TYPES.stream().filter(_ -> simulator.drawChance(0.4)).toList(),
             /* meanIntervalMillis= */ 1_000);
     faults.start();
-    simulator.runFor(Duration.ofNanos(simulator.drawNanos(3_000, 8_000)));
+    simulator.runFor(Duration.ofNanos(simulator.drawNanos(1_500, 4_000)));
+    if (simulator.drawChance(0.3)) {
+      operator.expireObjects(openArchive(), startTime);
+    }
+    simulator.runFor(Duration.ofNanos(simulator.drawNanos(1_500, 4_000)));
     // Healing starts the nodes that are down, but no time passes before they are destroyed.
     faults.heal();
     producers.forEach(SourceProducer::stop);
@@ -161,8 +168,10 @@ public final class RestoreSimulation {
   }
 
   private RestorePlan restoreCluster(@Nullable Instant time) throws IOException {
-    RestorePlan plan =
-        operator.createPlan(new Archive(store, cluster.getPlacement().clusterId()), time);
+    if (simulator.drawChance(0.3)) {
+      operator.expireObjects(openArchive(), time == null ? getTime() : time);
+    }
+    RestorePlan plan = operator.createPlan(openArchive(), time);
     history.recordRestore(plan);
     simulator.incrementCounter(
         plan.isComplete() ? "restore.latest_points" : "restore.earlier_points");
@@ -203,6 +212,38 @@ public final class RestoreSimulation {
     checkSteps(client, /* isResent= */ false, plan);
     resendSources();
     checkSteps(client, /* isResent= */ true, plan);
+    checkJournal(client, simulator.drawElement(RestoreApplication.KEYS));
+  }
+
+  /**
+   * The records from before the restore are only in the archive, whose requests now fail at times.
+   */
+  private void checkJournal(DockslipClient client, String key) throws TimeoutException {
+    List<String> steps =
+        awaitResult("key " + key + " is read", RestoreApplication.readSteps(client, key));
+    List<JournalRecord> records = new ArrayList<>();
+    store.setFailureProbability(0.02);
+    Response.JournalPage page;
+    byte[] token = new byte[0];
+    do {
+      page =
+          awaitResult(
+              "the journal of key " + key + " is read",
+              client
+                  .getJournalReader()
+                  .readJournal(RestoreApplication.ACCOUNTS.name(), key, token, JOURNAL_PAGE_SIZE));
+      records.addAll(page.records());
+      token = page.nextPageToken();
+    } while (token.length > 0);
+    store.setFailureProbability(0);
+    history.checkJournal(
+        steps, RestoreApplication.listRecordedSteps(records.reversed()), page.truncated());
+    simulator.incrementCounter(
+        page.truncated() ? "restore.truncated_journals" : "restore.whole_journals");
+  }
+
+  private Archive openArchive() {
+    return new Archive(store, cluster.getPlacement().clusterId());
   }
 
   private void resendSources() throws TimeoutException {
@@ -252,7 +293,11 @@ public final class RestoreSimulation {
 
   private <T> T awaitResult(String description, CompletableFuture<T> future)
       throws TimeoutException {
-    waitUntil(description, () -> future.isDone() && !future.isCompletedExceptionally());
+    waitUntil(description, future::isDone);
+    if (future.isCompletedExceptionally()) {
+      throw new TimeoutException(
+          "%s while waiting until %s".formatted(future.exceptionNow(), description));
+    }
     return future.resultNow();
   }
 

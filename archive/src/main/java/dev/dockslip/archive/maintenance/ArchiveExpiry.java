@@ -1,0 +1,59 @@
+package dev.dockslip.archive.maintenance;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.Timeline;
+import dev.dockslip.archive.restore.PartitionPlan;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestorePlanner;
+import dev.dockslip.archive.restore.RestoreTarget;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Finds the objects that no restore at a given time or later reads. It plans the restore at that
+ * time: later cuts are no earlier in any partition, so they need nothing before its checkpoints.
+ * The entries after that time, and so the journals' records, are among the objects that stay.
+ */
+public final class ArchiveExpiry {
+  private ArchiveExpiry() {}
+
+  /**
+   * Returns the names of those objects, in an order of deletion that can be interrupted.
+   *
+   * @param partitionExecutor runs one long task per partition
+   * @param readExecutor runs the requests that those wait for
+   * @throws ArchiveException if a restore is in progress, or a restore at {@code time} or at the
+   *     latest point cannot be planned, or the former would read a damaged object
+   */
+  public static List<String> listExpiredObjects(
+      Archive archive, Instant time, Executor partitionExecutor, Executor readExecutor)
+      throws IOException {
+    var _ = RestorePlanner.previewPlan(archive, RestoreTarget.LATEST);
+    long lastUsedId = archive.findLastUsedTimelineId();
+    if (lastUsedId > archive.findLastTimelineId()) {
+      throw new ArchiveException(
+          "the restore by plan %s has not started its cluster, and may need old objects; finish it, or delete %s"
+              .formatted(Timeline.formatId(lastUsedId), archive.getPlanName(lastUsedId)));
+    }
+    List<Long> timelineIds = archive.listTimelineIds();
+    if (archive.readTimeline(timelineIds.getFirst()).startTimeMillis() > time.toEpochMilli()) {
+      return List.of();
+    }
+    RestorePlan plan = RestorePlanner.previewPlan(archive, new RestoreTarget(null, null, time));
+    plan.verifyObjects(archive, partitionExecutor, readExecutor);
+
+    long keptId = plan.source().id();
+    List<String> names = new ArrayList<>(archive.listObjectsBefore(keptId));
+    for (PartitionPlan partition : plan.partitions()) {
+      names.addAll(
+          archive
+              .getStream(keptId, partition.partition(), partition.recoveryId())
+              .listObjectsBefore(partition.checkpointIndex()));
+    }
+    return names;
+  }
+}

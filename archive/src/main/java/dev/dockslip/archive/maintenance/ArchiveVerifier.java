@@ -1,0 +1,134 @@
+package dev.dockslip.archive.maintenance;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.CheckpointManifest;
+import dev.dockslip.archive.Segment;
+import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestorePlanner;
+import dev.dockslip.archive.restore.RestoreTarget;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all objects of all timelines, and names each one that is damaged, foreign or missing. */
+public final class ArchiveVerifier {
+  /**
+   * The result of a verification.
+   *
+   * @param restorableUntil the start of the lost interval of a restore at the latest point, or null
+   *     if that restore would fail
+   */
+  public record Report(
+      long objectCount, @Nullable Instant restorableUntil, List<String> problems) {}
+
+  private interface Check {
+    void run() throws IOException;
+  }
+
+  private final Archive archive;
+  private final Set<String> problems = new LinkedHashSet<>();
+  private long objectCount;
+  private @Nullable Instant restorableUntil;
+  private @Nullable Segment previousSegment;
+
+  private ArchiveVerifier(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** See {@link RestorePlan#verifyObjects} for the executors. A failure of the store is thrown. */
+  public static Report verifyArchive(
+      Archive archive, Executor partitionExecutor, Executor readExecutor) throws IOException {
+    ArchiveVerifier verifier = new ArchiveVerifier(archive);
+    for (long planId : archive.listPlanIds()) {
+      verifier.checkObject(() -> RestorePlan.load(archive, planId));
+    }
+    for (long timelineId : archive.listTimelineIds()) {
+      verifier.verifyTimeline(timelineId);
+    }
+    verifier.runCheck(
+        () -> {
+          RestorePlan plan = RestorePlanner.previewPlan(archive, RestoreTarget.LATEST);
+          plan.verifyObjects(archive, partitionExecutor, readExecutor);
+          verifier.restorableUntil = plan.getCompleteTime();
+        });
+    return new Report(
+        verifier.objectCount, verifier.restorableUntil, List.copyOf(verifier.problems));
+  }
+
+  private void verifyTimeline(long timelineId) throws IOException {
+    checkObject(() -> archive.readTimeline(timelineId));
+    runCheck(() -> objectCount += archive.readReceipts(timelineId).size());
+    for (ArchiveStream stream : archive.listStreams(timelineId)) {
+      runCheck(() -> verifyStream(stream));
+    }
+  }
+
+  private void verifyStream(ArchiveStream stream) throws IOException {
+    // A base precedes its segments, so in this order a running cluster causes no false gap.
+    List<SegmentRange> ranges = stream.listAllSegments().reversed();
+    List<Long> checkpointIndexes = stream.listCheckpointIndexes();
+    List<Long> baseIndexes = new ArrayList<>();
+    for (long index : checkpointIndexes) {
+      checkObject(
+          () -> {
+            CheckpointManifest manifest = stream.readCheckpoint(index);
+            if (manifest.isBase()) {
+              baseIndexes.add(index);
+            }
+            verifyChunks(stream, manifest);
+          });
+    }
+    long firstIndex = checkpointIndexes.isEmpty() ? Long.MAX_VALUE : checkpointIndexes.getLast();
+    Set<Long> connectedIndexes = new HashSet<>(baseIndexes);
+    ranges.stream()
+        .filter(range -> !range.isEmpty())
+        .forEach(range -> connectedIndexes.add(range.lastIndex()));
+    previousSegment = null;
+    for (SegmentRange range : ranges) {
+      if (range.previousIndex() > firstIndex && !connectedIndexes.contains(range.previousIndex())) {
+        problems.add(stream.createMissingSegmentException(range.previousIndex()).getMessage());
+      }
+      checkObject(() -> verifySegment(stream, range));
+    }
+  }
+
+  private void verifyChunks(ArchiveStream stream, CheckpointManifest manifest) throws IOException {
+    for (int index = 0; index < manifest.chunkCount(); index++) {
+      int number = index;
+      checkObject(() -> stream.readChunk(manifest, number));
+    }
+  }
+
+  private void verifySegment(ArchiveStream stream, SegmentRange range) throws IOException {
+    Segment segment = stream.readSegment(range);
+    Segment previous = previousSegment;
+    if (!range.isEmpty()) {
+      previousSegment = segment;
+    }
+    if (previous != null && previous.getRange().lastIndex() == range.previousIndex()) {
+      stream.checkFollows(segment, previous);
+    }
+  }
+
+  private void checkObject(Check check) throws IOException {
+    objectCount++;
+    runCheck(check);
+  }
+
+  private void runCheck(Check check) throws IOException {
+    try {
+      check.run();
+    } catch (ArchiveException exception) {
+      problems.add(exception.getMessage());
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.maintenance.ArchiveExpiry;
+import dev.dockslip.archive.maintenance.ArchiveVerifier;
+import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Response;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Journals that continue in the archive, and the expiry and verification of its objects. */
+class ArchiveRetentionTest extends ArchiveScenario {
+  private static final Duration UPLOAD_DURATION = Duration.ofSeconds(3);
+
+  /** Exceeds the log's retention. */
+  private static final int LARGE_EVENT_COUNT = 300;
+
+  @BeforeEach
+  void startArchivedCluster() {
+    startsConsumer = true;
+    startCluster();
+    runFor(UPLOAD_DURATION);
+  }
+
+  @Test
+  void journalContinuesInTheArchiveAndSurvivesItsOutage() {
+    processAndUpload("first", "second");
+    processLargeEvents("large", LARGE_EVENT_COUNT);
+    processAndUpload("third");
+    assertThat(listEvents(readJournal())).containsExactly("first", "second", "third");
+    assertThat(readJournal().truncated()).isFalse();
+
+    store.setAvailable(false);
+    Response.JournalPage localPage = readJournal();
+    assertThat(listEvents(localPage)).containsExactly("third");
+    assertThat(localPage.truncated()).isFalse();
+    CompletableFuture<Response.JournalPage> nextPage =
+        client.getJournalReader().readJournal(ITEMS.name(), "key", localPage.nextPageToken(), 100);
+    runFor(UPLOAD_DURATION);
+    assertThat(nextPage).isNotDone();
+
+    store.setAvailable(true);
+    assertThat(listEvents(awaitResult(nextPage))).containsExactly("first", "second");
+  }
+
+  @Test
+  void journalReachesAcrossRestoresWithoutTheRecordsAfterTheirCuts() throws IOException {
+    processAndUpload("first");
+    Instant time = getTrueTime();
+    runFor(UPLOAD_DURATION);
+    processAndUpload("omitted");
+    restoreAndReopen(new RestoreTarget(null, null, time));
+    processAndUpload("second");
+    restoreAndReopen(RestoreTarget.LATEST);
+    processAndUpload("third");
+
+    assertThat(listEvents(readJournal())).containsExactly("first", "second", "third");
+    assertThat(readJournal().truncated()).isFalse();
+  }
+
+  @Test
+  void expiryKeepsEveryLaterPointAndRecord() throws IOException {
+    processAndUpload("expired");
+    Instant expiredTime = getTrueTime();
+    processLargeEvents("large", LARGE_EVENT_COUNT);
+    runFor(UPLOAD_DURATION);
+    Instant keptTime = getTrueTime();
+    runFor(UPLOAD_DURATION);
+    processAndUpload("kept");
+    processLargeEvents("large", LARGE_EVENT_COUNT);
+    assertThat(listEvents(readJournal())).containsExactly("expired", "kept");
+
+    List<String> names = listExpiredObjects(keptTime);
+    assertThat(names)
+        .anyMatch(name -> name.contains("/log/"))
+        .anyMatch(name -> name.contains("/rows/"))
+        .anyMatch(name -> name.contains("/checkpoints/"));
+    getArchive().deleteObjects(names);
+
+    assertThat(listExpiredObjects(keptTime)).isEmpty();
+    assertThat(verifyArchive().problems()).isEmpty();
+    assertThat(listEvents(readJournal())).containsExactly("kept");
+    assertThat(readJournal().truncated()).isTrue();
+    processAndUpload("latest");
+    restoreAndReopen(RestoreTarget.LATEST);
+    assertThat(readCount("key")).isEqualTo(3);
+    restoreAndReopen(new RestoreTarget(null, null, keptTime));
+    assertThat(readCount("key")).isEqualTo(1);
+    assertThatThrownBy(() -> savePlan(new RestoreTarget(null, null, expiredTime)))
+        .hasMessageContaining("starts at");
+  }
+
+  @Test
+  void earlierTimelineExpiresOnlyOnceItsSuccessorHasABackup() throws IOException {
+    processAndUpload("first");
+    assertThat(listExpiredObjects(getTrueTime().minus(Duration.ofDays(1)))).isEmpty();
+    savePlan(RestoreTarget.LATEST);
+    assertThatThrownBy(() -> listExpiredObjects(getTrueTime()))
+        .hasMessageContaining("has not started its cluster");
+
+    restoreAndReopen(RestoreTarget.LATEST);
+    processAndUpload("second");
+    getArchive().deleteObjects(listExpiredObjects(getTrueTime()));
+
+    assertThat(getArchive().listTimelineDirectories())
+        .containsExactly(getArchive().findLastTimelineId());
+    assertThat(verifyArchive().problems()).isEmpty();
+    restoreAndReopen(RestoreTarget.LATEST);
+    assertThat(readCount("key")).isEqualTo(2);
+  }
+
+  @Test
+  void expiryKeepsOlderCheckpointsIfTheNewestIsDamaged() {
+    processLargeEvents("large", 50);
+    processAndUpload("event");
+    NavigableMap<String, byte[]> objects = store.getObjects();
+    String chunk =
+        objects.keySet().stream().filter(name -> name.contains("/rows/")).findFirst().orElseThrow();
+    objects.remove(chunk);
+
+    assertThatThrownBy(() -> listExpiredObjects(getTrueTime()))
+        .hasMessageContaining(chunk + " is missing");
+  }
+
+  @Test
+  void verificationNamesEachTruncatedObjectAndEachHoleInTheLog() throws IOException {
+    processLargeEvents("large", 20);
+    processAndUpload("first");
+    restoreAndReopen(RestoreTarget.LATEST);
+    processAndUpload("second");
+    destroyCluster(1);
+    NavigableMap<String, byte[]> objects = store.getObjects();
+    assertThat(verifyArchive().problems()).isEmpty();
+    deleteChunksWithoutManifest();
+    assertThat(verifyArchive().objectCount()).isEqualTo(objects.size());
+
+    for (String name : List.copyOf(objects.keySet())) {
+      byte[] intact = objects.get(name);
+      objects.put(name, Arrays.copyOf(intact, intact.length - 1));
+      assertThat(verifyArchive().problems())
+          .anyMatch(text -> text.contains(name + " is truncated"));
+      objects.put(name, intact);
+    }
+
+    String segment =
+        objects.keySet().stream().filter(name -> name.contains("/log/")).toList().get(5);
+    objects.remove(segment);
+    assertThat(verifyArchive().problems())
+        .singleElement()
+        .asString()
+        .contains(segment.substring(0, segment.lastIndexOf('-')) + "-* is missing");
+  }
+
+  /** Nothing reads those. Another upload of the same checkpoint has replaced their manifest. */
+  private void deleteChunksWithoutManifest() throws IOException {
+    List<String> uploadSuffixes = new ArrayList<>();
+    for (long timelineId : getArchive().listTimelineIds()) {
+      for (ArchiveStream stream : getArchive().listStreams(timelineId)) {
+        for (long index : stream.listCheckpointIndexes()) {
+          uploadSuffixes.add("-%016x/".formatted(stream.readCheckpoint(index).uploadId()));
+        }
+      }
+    }
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(
+            name -> name.contains("/rows/") && uploadSuffixes.stream().noneMatch(name::contains));
+  }
+
+  private void processAndUpload(String... events) {
+    for (String event : events) {
+      processEvent("key", event);
+      runFor(UPLOAD_DURATION);
+    }
+  }
+
+  private void restoreAndReopen(RestoreTarget target) throws IOException {
+    restoreCluster(target, 3);
+    producer = openProducer(ProducerSettings.anonymous());
+    runFor(UPLOAD_DURATION);
+  }
+
+  private Response.JournalPage readJournal() {
+    return awaitResult(client.getJournalReader().readJournal(ITEMS.name(), "key", 100));
+  }
+
+  private static List<String> listEvents(Response.JournalPage page) {
+    return page.records().reversed().stream()
+        .map(record -> new String(record.trigger().payload(), UTF_8))
+        .toList();
+  }
+
+  private List<String> listExpiredObjects(Instant time) throws IOException {
+    return ArchiveExpiry.listExpiredObjects(getArchive(), time, Runnable::run, Runnable::run);
+  }
+
+  private ArchiveVerifier.Report verifyArchive() throws IOException {
+    return ArchiveVerifier.verifyArchive(getArchive(), Runnable::run, Runnable::run);
+  }
+}
