@@ -159,6 +159,10 @@ earlier stream can have diverged, so the archived part ends there.
 | Where does a retry start? | At the nearest cached position. The simulation found this: a page token that the leader had not cached needed all newer records without one failed request, and timed out | At the newest record |
 | How is the segment found? | One listing of 1,000 names around the index, cached | A search per record: 20 listings |
 
+On a busy machine, with three nodes on three cores, a directory archive of 540,000 records and `log.retention=8MiB`, 80 reads of up to 100 records took at most 185 ms, at a commit p50 of 49 ms
+(`bin/bench --distribution skewed --keys 20000 --rate 8000 --warm-up 45 --duration 20 --journal-reads 4`). That run does not say which of them reached the archive. Neither 100 million records nor S3 is measured,
+and a directory store lists its whole directory for each listing.
+
 ## Expiry
 
 `backup expire` plans the restore at the oldest kept time, reads all of its objects, and deletes what precedes its checkpoints. Consistent cuts are closed under

@@ -39,6 +39,10 @@ public final class ArchiveBarrier {
     final Deque<Target> targets = new ArrayDeque<>();
     long archivedRound;
     long archivedIndex;
+
+    void recordUploads(Response.ArchivePosition position) {
+      archivedIndex = Math.max(archivedIndex, position.archivedIndex());
+    }
   }
 
   private final LogArchive archive;
@@ -104,7 +108,7 @@ public final class ArchiveBarrier {
     long previousRound = findArchivedRound(placement);
     for (Response.ArchivePosition position : response.positions()) {
       PartitionProgress progress = getProgress(position.partition());
-      progress.archivedIndex = Math.max(progress.archivedIndex, position.archivedIndex());
+      progress.recordUploads(position);
       if (progress.targets.size() == MAX_TARGET_COUNT) {
         progress.targets.removeLast();
       }
