@@ -9,6 +9,7 @@ import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.engine.journal.DecodedEntry;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
@@ -45,7 +46,7 @@ final class PartitionRestore {
   /** Returns the checkpoint of the new timeline, which takes the index after the cut. */
   Checkpoint restoreRows(StateStore stateStore) throws IOException {
     try (PartitionStore store = installCheckpoint(stateStore)) {
-      RowCache rows = new RowCache(store, maxDirtyBytes);
+      RowCache rows = new RowCache(store, 2 * maxDirtyBytes, KeyId::isMainRowKey);
       applyLog(store, rows);
       PartitionSummary summary = PartitionSummary.loadFrom(rows);
       if (!summary.equals(partition.point().summary())) {

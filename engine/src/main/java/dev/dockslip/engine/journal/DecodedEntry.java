@@ -6,8 +6,8 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.storage.state.RowCache;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** A committed entry of another leader, decompressed so that its rows can be loaded in advance. */
@@ -43,7 +43,7 @@ public final class DecodedEntry {
   /** Applies the row changes. {@code cache} must reflect exactly the preceding entries. */
   public void applyTo(RowCache cache) {
     PartitionRows rows = new PartitionRows(cache);
-    ByteWriter scratch = new ByteWriter(0);
+    ByteWriter scratch = new ByteWriter();
     int patchCount = 0;
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
       switch (cursor.getOperation()) {
@@ -67,23 +67,29 @@ public final class DecodedEntry {
 
   /** Stores the result of a patch. A row that it has left as it was needs no checkpoint. */
   static void storePatchedRow(RowCache rows, byte[] key, SectionedRow before, SectionedRow after) {
-    int length = after.getLength();
+    storePatchedRow(
+        rows, key, ByteBuffer.wrap(before.bytes(), 0, before.getLength()), after.bytes(), after.getLength());
+  }
+
+  private static void storePatchedRow(
+      RowCache rows, byte[] key, ByteBuffer before, byte[] after, int length) {
     if (length == 0) {
       rows.delete(key);
-    } else if (!Arrays.equals(before.bytes(), 0, before.getLength(), after.bytes(), 0, length)) {
-      rows.put(key, after.bytes(), 0, length);
+    } else if (!before.equals(ByteBuffer.wrap(after, 0, length))) {
+      rows.put(key, after, 0, length);
     }
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // The view wraps a whole array.
   private static void applyPatch(RowCache rows, byte[] key, ByteReader patch, ByteWriter target) {
-    SectionedRow before = SectionedRow.of(rows.get(key));
-    ByteReader source = new ByteReader(before.bytes());
+    ByteBuffer before = rows.viewPointRow(key);
+    ByteReader source = new ByteReader(before.array(), before.position(), before.remaining());
     source.skip(patch.readVarintAsInt());
     patch.transferTo(target, patch.readVarintAsInt());
     while (patch.hasRemaining()) {
       Delta.apply(patch, source, target);
     }
     Delta.checkConsumed(source);
-    storePatchedRow(rows, key, before, new SectionedRow(target.getBuffer(), target.getSize()));
+    storePatchedRow(rows, key, before, target.getBuffer(), target.getSize());
   }
 }

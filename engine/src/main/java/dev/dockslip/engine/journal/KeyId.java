@@ -38,6 +38,18 @@ public final class KeyId {
     return fields.hasRemaining() ? null : new KeyId(keyType, key);
   }
 
+  /** Returns whether the point row key {@code rowKey} is that of a main row. */
+  public static boolean isMainRowKey(byte[] rowKey) {
+    ByteReader fields = Table.readFields(rowKey);
+    int keyTypeLength = fields.readVarintAsInt();
+    if (keyTypeLength == 0) {
+      return false;
+    }
+    fields.skip(keyTypeLength);
+    fields.skip(fields.readVarintAsInt());
+    return !fields.hasRemaining();
+  }
+
   public static boolean isPointRowKey(byte[] rowKey) {
     return rowKey[0] == RowCache.POINT_ROW_TAG;
   }

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.partition;
 
 import dev.dockslip.engine.journal.DecodedEntry;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.Checkpoint;
@@ -53,6 +54,9 @@ final class ReplicatedRows {
    */
   private static final int MAX_COPIES_PER_DIRTY_BYTE = 128;
 
+  /** During a checkpoint, changes of this fraction of the memory proceed even if none is free. */
+  private static final int MAX_BYTES_PER_EXCESS_BYTE = 8;
+
   private final PartitionStore store;
   private final Listener listener;
 
@@ -87,7 +91,7 @@ final class ReplicatedRows {
   private boolean isClosed;
 
   /**
-   * Keeps about {@code maxDirtyBytes} in memory: half of it changing and half being written.
+   * Keeps about {@code maxDirtyBytes} of rows in memory, and checkpoints once half have changed.
    *
    * @param phase how far, from 0 to 1, the first checkpoint comes early. Replicas fill at the same
    *     rate, and would otherwise all write their checkpoints at the same time
@@ -97,7 +101,7 @@ final class ReplicatedRows {
     this.store = store;
     this.maxDirtyBytes = maxDirtyBytes;
     this.listener = listener;
-    cache = new RowCache(store, getHalfBytes());
+    cache = createCache();
     applied = store.getCheckpoint();
   }
 
@@ -108,7 +112,7 @@ final class ReplicatedRows {
   /** Changes the bound of the constructor. The next checkpoint writes what exceeds it. */
   void setMaxDirtyBytes(long byteCount) {
     maxDirtyBytes = byteCount;
-    cache.setMaxActiveBytes(getHalfBytes());
+    cache.setMaxBytes(byteCount);
   }
 
   long getAppliedIndex() {
@@ -123,7 +127,10 @@ final class ReplicatedRows {
   /** Returns whether changes have to wait for a checkpoint. */
   boolean isFull() {
     return (isWritingCheckpoint || frozenChanges != null)
-        && cache.getActiveBytes() >= getHalfBytes();
+        && cache.getActiveBytes()
+            >= (cache.getUsedBytes() < maxDirtyBytes
+                ? getHalfBytes()
+                : Math.ceilDiv(maxDirtyBytes, MAX_BYTES_PER_EXCESS_BYTE));
   }
 
   /**
@@ -177,7 +184,7 @@ final class ReplicatedRows {
 
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
   void startCheckpointIfNeeded() {
-    if (expediteAction != null && cache.getActiveBytes() >= maxDirtyBytes / 4) {
+    if (expediteAction != null && (cache.getActiveBytes() >= maxDirtyBytes / 4 || cache.isShortOfMemory())) {
       expediteAction.run();
       expediteAction = null;
     }
@@ -209,6 +216,11 @@ final class ReplicatedRows {
     if (!isWritingCheckpoint) {
       store.close();
     }
+  }
+
+  /** Main rows have priority, because every use of a key's other rows needs its main row too. */
+  private RowCache createCache() {
+    return new RowCache(store, maxDirtyBytes, KeyId::isMainRowKey);
   }
 
   private long getHalfBytes() {
@@ -281,7 +293,7 @@ final class ReplicatedRows {
   }
 
   private void discardSpeculation() {
-    cache = new RowCache(store, getHalfBytes());
+    cache = createCache();
     speculativeEntryCount = 0;
     speculativeCommitActions.clear();
     frozenChanges = null;

@@ -11,7 +11,7 @@ record MemoryDefaults(long heapBytes) {
 
   /** Returns the default of {@code limits.dirty-state}. */
   long getRowBytes() {
-    return getScalableBytes() / 16 * 7;
+    return getScalableBytes() / 2;
   }
 
   /** Returns the default of {@code limits.row-index}. */

@@ -206,7 +206,7 @@ final class Generation {
           commitChanges(db, newCheckpoint, changes);
           while (pointRows.getCollectionState() == CollectionState.RESUMABLE
               && !database.isClosing()) {
-            commitChanges(db, newCheckpoint, new RowChanges(new PointRowTable()));
+            commitChanges(db, newCheckpoint, RowChanges.createEmpty(database.keyHasher));
           }
         });
   }

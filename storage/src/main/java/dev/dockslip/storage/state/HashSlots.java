@@ -1,6 +1,5 @@
 package dev.dockslip.storage.state;
 
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
@@ -9,8 +8,7 @@ import java.util.stream.LongStream;
  * the reference, so a probe reads only rows with an equal hash, and a resize reads none. A hash's
  * top bits select its home slot, so the slots are almost sorted by hash.
  *
- * <p>One thread writes. Others may call {@link #find} meanwhile, except during {@link #remove} and
- * {@link #clear}.
+ * <p>One thread writes. Others may call {@link #find} meanwhile, except during {@link #remove}.
  */
 final class HashSlots {
   /** An empty slot, and the result of a failed search. */
@@ -105,30 +103,16 @@ final class HashSlots {
       slotCount = Math.multiplyExact(slotCount, 2);
     }
     if (slotCount > table.length) {
-      long[] grown = new long[slotCount];
-      for (long slot : table) {
-        if (slot != NOT_FOUND) {
-          grown[findIndex(grown, getHash(slot), NOT_FOUND)] = slot;
-        }
-      }
-      slots = grown;
+      resize(slotCount);
     }
   }
 
-  /** Removes all slots, and keeps about as much memory as they needed. */
-  void clear() {
+  /** Frees memory if most slots have been removed. */
+  void shrinkIfSparse() {
     int sufficientSlotCount = Math.max(Integer.highestOneBit(size) * 8, MIN_SLOT_COUNT);
     if (slots.length > sufficientSlotCount) {
-      slots = new long[sufficientSlotCount];
-    } else {
-      Arrays.fill(slots, NOT_FOUND);
+      resize(sufficientSlotCount);
     }
-    size = 0;
-  }
-
-  /** Returns the used slots, roughly in hash order. */
-  LongStream streamSlots() {
-    return Arrays.stream(slots).filter(slot -> slot != NOT_FOUND);
   }
 
   /**
@@ -157,6 +141,16 @@ final class HashSlots {
       }
     }
     return found.build().toArray();
+  }
+
+  private void resize(int slotCount) {
+    long[] resized = new long[slotCount];
+    for (long slot : slots) {
+      if (slot != NOT_FOUND) {
+        resized[findIndex(resized, getHash(slot), NOT_FOUND)] = slot;
+      }
+    }
+    slots = resized;
   }
 
   private static int findIndex(long[] table, int hash, long slot) {

@@ -132,7 +132,7 @@ public final class InMemoryStateStore implements StateStore {
         checkpoint.checkNotBefore(stored.checkpoint());
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(stored.rows());
         changes.checkNotReleased();
-        changes.pointRows.visitChanges(row -> applyPointRow(row, rows));
+        changes.pointRows.visitBatches(batch -> batch.forEach(row -> applyPointRow(row, rows)));
         changes.orderedRows.writeTo(
             (prefix, startKey, visitor) -> scanRows(stored.rows(), prefix, startKey, visitor),
             new MapSink(rows, writtenRowCount));

@@ -56,6 +56,10 @@ final class PointRowStore {
   /** The numbers of the files that the latest {@link #writeChanges} has created. */
   private final List<Long> newSegmentNumbers = new ArrayList<>();
 
+  /** Keeps the compiler from removing the loads that prefetch slots. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   PointRowStore(SegmentDirectory directory, KeyHasher hasher, CollectionBudget collectionBudget) {
     this.collectionBudget = collectionBudget;
     this.directory = directory;
@@ -109,20 +113,16 @@ final class PointRowStore {
    * restart does only once the caller has stored the result, and it then calls {@link
    * #removeEmptySegments}.
    */
-  SegmentManifest writeChanges(PointRowTable changes) throws IOException {
+  SegmentManifest writeChanges(FrozenPointRows changes) throws IOException {
     manifestChanges = new SegmentManifest();
     newSegmentNumbers.clear();
-    index.reserve(changes.getUnstoredRowCount());
     Appender appender = new Appender();
-    changes.visitChanges(
-        row -> {
-          long previousSlot = findSlot(row);
-          if (!row.isTombstone()) {
-            appender.addRow(row, previousSlot);
-          } else if (previousSlot != HashSlots.NOT_FOUND) {
-            markDead(previousSlot);
-            runExclusively(() -> index.remove(previousSlot));
+    changes.visitBatches(
+        rows -> {
+          for (PointRow row : rows) {
+            prefetchSink += index.touchSlot(row.hash());
           }
+          rows.forEach(row -> writeChange(row, appender));
         });
     // Rows that have survived their segment tend to live on, so they are kept apart from new ones.
     appender.finishSegment();
@@ -159,6 +159,16 @@ final class PointRowStore {
     List<SegmentUsage> usages = listSegments();
     usages.forEach(usage -> usage.segment.retain());
     return usages.stream().map(this::createCursor).toList();
+  }
+
+  private void writeChange(PointRow row, Appender appender) {
+    long previousSlot = findSlot(row);
+    if (!row.isTombstone()) {
+      appender.addRow(row, previousSlot);
+    } else if (previousSlot != HashSlots.NOT_FOUND) {
+      markDead(previousSlot);
+      runExclusively(() -> index.remove(previousSlot));
+    }
   }
 
   /** A stored row is the only one with its hash, almost always, which spares reading its key. */
@@ -304,6 +314,7 @@ final class PointRowStore {
       }
       writer.finish();
       long[] slots = previousSlots.build().toArray();
+      index.reserve((int) Arrays.stream(slots).filter(slot -> slot == HashSlots.NOT_FOUND).count());
       SegmentUsage usage =
           addSegment(writer.number, IntStream.range(0, slots.length), ordinal -> slots[ordinal]);
       manifestChanges.liveRows().put(usage.segment.number, usage.liveRows);

@@ -1,34 +1,70 @@
 package dev.dockslip.storage.state;
 
+import static dev.dockslip.storage.state.PointRow.TOMBSTONE_LENGTH;
+
+import dev.dockslip.storage.state.RowArena.Allocation;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The point rows that were read or written between two checkpoints: {@link HashSlots} over a {@link
- * RowArena}. A deleted or absent row is a tombstone, which keeps its slot.
+ * The point rows in memory: {@link HashSlots} over a {@link RowArena}. A deleted or absent row is a
+ * tombstone, which keeps its slot. See journal/row-cache.md.
+ *
+ * <p>A row has the <em>epoch</em> of its last change, and each checkpoint ends an epoch. Rows are
+ * changed in place, except those of the frozen epoch, which a checkpoint is reading. Rows of these
+ * two epochs stay in memory. The others are evicted a slab at a time, by the CLOCK policy.
  */
 final class PointRowTable {
   private static final int SLOT_BYTES_PER_ROW = 2 * Long.BYTES;
-  private static final int VALUE_SLACK_BYTES = 16;
+  private static final int VALUE_SLACK_BYTES = 8;
 
-  /** The rows that {@link #visitChanges} loads together, so that their cache misses overlap. */
-  private static final int VISIT_BATCH_SIZE = 32;
+  /** A slab is compacted once this share of it is dead; or that share, if memory is short. */
+  private static final double MAX_DEAD_SHARE = 0.75;
 
+  private static final double MAX_DEAD_SHARE_AT_LIMIT = 0.25;
+
+  /** The rows of a slab whose slots are loaded together, so that their cache misses overlap. */
+  private static final int SWEEP_BATCH_SIZE = 32;
+
+  private final KeyHasher hasher;
+  private final Predicate<byte[]> isPriorityKey;
   private final RowArena arena = new RowArena();
   private final HashSlots slots = new HashSlots();
-  private int unstoredRowCount;
-  private boolean hasChanges;
+
+  private int epoch = RowSlab.NO_EPOCH + 1;
+  private boolean hasFrozenEpoch;
+  private long changedBytes;
+
+  /** The frozen rows that were copied out of freed slabs. */
+  private long detachedBytes;
+
+  /** The arena's tick at the last {@link #reclaimMemory}. */
+  private long reclaimedTick = -1;
+
+  /** Whether the last {@link #reclaimMemory} ended above its limit. */
+  private boolean isEvictionBlocked;
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchSink;
 
-  /** Returns the row or tombstone of {@code key}, or null if there is neither. */
+  PointRowTable(KeyHasher hasher, Predicate<byte[]> isPriorityKey) {
+    this.hasher = hasher;
+    this.isPriorityKey = isPriorityKey;
+  }
+
+  /** Returns the row or tombstone of {@code key}, or null. It is valid until the table changes. */
   @Nullable PointRow findRow(int hash, byte[] key) {
     long slot = findSlot(hash, key);
-    return slot == HashSlots.NOT_FOUND ? null : getRow(slot);
+    if (slot == HashSlots.NOT_FOUND) {
+      return null;
+    }
+    int address = HashSlots.getReference(slot);
+    RowSlab slab = arena.getAllocation(address).slab;
+    slab.setFlag(RowArena.getRowOffset(address), RowSlab.REFERENCED, true);
+    return slab.getRow(RowArena.getRowOffset(address), hash);
   }
 
   /** Returns whether some row has {@code hash}, without reading it. */
@@ -37,25 +73,20 @@ final class PointRowTable {
   }
 
   /**
-   * Loads the slots and rows of {@code hashes} into the CPU cache, and moves those without a row to
-   * the front. The loads of one loop are independent, so their cache misses overlap.
-   *
-   * @return the number of hashes without a row
+   * Loads the slots and rows of {@code hashes} into the CPU cache. The loads of one loop are
+   * independent, so their cache misses overlap.
    */
-  int prefetchRows(int[] hashes, int count) {
+  void prefetchRows(int[] hashes, int count) {
     prefetchSlots(hashes, count);
     int sum = 0;
-    int missingCount = 0;
     for (int index = 0; index < count; index++) {
       long slot = slots.find(hashes[index], _ -> true);
-      if (slot == HashSlots.NOT_FOUND) {
-        hashes[missingCount++] = hashes[index];
-      } else {
-        sum += arena.touchRow(HashSlots.getReference(slot));
+      if (slot != HashSlots.NOT_FOUND) {
+        int address = HashSlots.getReference(slot);
+        sum += arena.getAllocation(address).slab.touchRow(RowArena.getRowOffset(address));
       }
     }
     prefetchSink += sum;
-    return missingCount;
   }
 
   /** Loads the slots of {@code hashes} into the CPU cache. */
@@ -67,17 +98,13 @@ final class PointRowTable {
     prefetchSink += sum;
   }
 
-  /** Adds what the older layers hold for {@code key}, which this table must not have. */
+  /** Adds what the store holds for {@code key}, which this table must not have. */
   void addUnchanged(int hash, byte[] key, byte @Nullable [] value) {
-    int address =
-        arena.allocateRow(
-            key,
-            value == null ? 0 : value.length + VALUE_SLACK_BYTES,
-            /* isStored= */ value != null);
-    if (value == null) {
-      unstoredRowCount++;
-    } else {
-      arena.trySetValue(address, value, 0, value.length);
+    int capacity = value == null ? 0 : value.length + VALUE_SLACK_BYTES;
+    int address = allocateRow(key, capacity, isPriorityKey.test(key));
+    if (value != null) {
+      RowSlab slab = arena.getAllocation(address).slab;
+      slab.setValue(RowArena.getRowOffset(address), value, 0, value.length);
     }
     slots.replace(HashSlots.NOT_FOUND, HashSlots.createSlot(hash, address));
   }
@@ -85,75 +112,193 @@ final class PointRowTable {
   /** Changes a row. A {@code length} of {@link PointRow#TOMBSTONE_LENGTH} deletes it. */
   void put(int hash, byte[] key, byte[] source, int offset, int length) {
     long slot = findSlot(hash, key);
-    boolean isNew = slot == HashSlots.NOT_FOUND;
     int address = HashSlots.getReference(slot);
-    if (isNew || !arena.trySetValue(address, source, offset, length)) {
-      // A value that keeps growing moves a logarithmic number of times, which bounds the dead rows.
-      int capacity = length + VALUE_SLACK_BYTES + (isNew ? 0 : length / 4);
-      address = arena.allocateRow(key, capacity, !isNew && getRow(slot).isStored());
-      arena.trySetValue(address, source, offset, length);
+    boolean isStored = false;
+    if (slot == HashSlots.NOT_FOUND) {
+      address = allocateRow(key, length + VALUE_SLACK_BYTES, isPriorityKey.test(key));
       slots.replace(slot, HashSlots.createSlot(hash, address));
-      unstoredRowCount += isNew ? 1 : 0;
+    } else {
+      Allocation allocation = arena.getAllocation(address);
+      RowSlab slab = allocation.slab;
+      int row = RowArena.getRowOffset(address);
+      boolean exists = slab.getValueLength(row) != TOMBSTONE_LENGTH;
+      isStored = slab.getEpoch(row) == epoch ? slab.hasFlag(row, RowSlab.STORED) : exists;
+      boolean hasGrown = length > slab.getValueCapacity(row);
+      if (hasGrown || isFrozen(slab.getEpoch(row))) {
+        // A value that keeps growing moves a logarithmic number of times.
+        int capacity = length + VALUE_SLACK_BYTES + (hasGrown && exists ? length / 8 : 0);
+        markDead(allocation, row);
+        address = allocateRow(key, capacity, allocation.hasPriority);
+        slots.replace(slot, HashSlots.createSlot(hash, address));
+      }
     }
-    arena.markChanged(address);
-    hasChanges = true;
+    Allocation allocation = arena.getAllocation(address);
+    RowSlab slab = allocation.slab;
+    int row = RowArena.getRowOffset(address);
+    slab.setValue(row, source, offset, length);
+    if (slab.getEpoch(row) != epoch) {
+      slab.setEpoch(row, epoch);
+      slab.setFlag(row, RowSlab.STORED, isStored);
+      addChangedBytes(allocation, slab.getRowBytes(row));
+    }
   }
 
-  /** Returns an upper bound on the rows that a checkpoint adds to the store. */
-  int getUnstoredRowCount() {
-    return unstoredRowCount;
-  }
-
-  long getUsedBytes() {
-    return arena.getUsedBytes() + (long) slots.getSize() * SLOT_BYTES_PER_ROW;
-  }
-
-  /** Removes all rows, and keeps about as much memory as they needed. */
-  void clear() {
-    slots.clear();
-    arena.clear();
-    unstoredRowCount = 0;
-    hasChanges = false;
+  /** Returns the size of the rows of the current epoch. */
+  long getChangedBytes() {
+    return changedBytes;
   }
 
   long getAllocatedBytes() {
-    return arena.getAllocatedBytes() + (long) slots.getSize() * SLOT_BYTES_PER_ROW;
-  }
-
-  /** Frees unused memory, and also the rows if they exceed {@code maxBytes} and none is changed. */
-  void trimMemory(long maxBytes) {
-    if (!hasChanges && getUsedBytes() > maxBytes) {
-      clear();
-    }
-    arena.freeUnusedSlabs();
+    return arena.getAllocatedBytes() + detachedBytes + (long) slots.getSize() * SLOT_BYTES_PER_ROW;
   }
 
   /** Returns rows and tombstones, as {@link HashSlots#listSlots} selects them. */
   List<PointRow> listRows(long firstPosition, int minCount) {
-    return Arrays.stream(slots.listSlots(firstPosition, minCount)).mapToObj(this::getRow).toList();
+    return Arrays.stream(slots.listSlots(firstPosition, minCount))
+        .mapToObj(
+            slot -> {
+              int address = HashSlots.getReference(slot);
+              RowSlab slab = arena.getAllocation(address).slab;
+              return slab.getRow(RowArena.getRowOffset(address), HashSlots.getHash(slot));
+            })
+        .toList();
   }
 
-  /** Passes the changed rows to {@code visitor}, roughly in hash order. Modifies no row. */
-  void visitChanges(Consumer<PointRow> visitor) {
-    long[] rows = slots.streamSlots().toArray();
-    for (int start = 0; start < rows.length; start += VISIT_BATCH_SIZE) {
-      int end = Math.min(rows.length, start + VISIT_BATCH_SIZE);
-      for (int index = start; index < end; index++) {
-        prefetchSink += arena.touchRow(HashSlots.getReference(rows[index]));
+  /** Ends the current epoch, and returns its rows. No other epoch may be frozen. */
+  FrozenPointRows freezeEpoch() {
+    FrozenPointRows frozen = new FrozenPointRows(epoch, hasher);
+    for (Allocation allocation : arena.getAllocations()) {
+      if (allocation.changedBytes > 0) {
+        allocation.frozenPart = frozen.addSlab(allocation.slab);
+        allocation.frozenBytes = allocation.changedBytes;
+        allocation.changedBytes = 0;
       }
-      for (int index = start; index < end; index++) {
-        if (arena.isChanged(HashSlots.getReference(rows[index]))) {
-          visitor.accept(getRow(rows[index]));
-        }
+    }
+    epoch = Math.incrementExact(epoch);
+    hasFrozenEpoch = true;
+    changedBytes = 0;
+    return frozen;
+  }
+
+  /** Declares that the store has the rows of the frozen epoch. */
+  void releaseFrozenEpoch() {
+    for (Allocation allocation : arena.getAllocations()) {
+      allocation.frozenPart = null;
+      allocation.frozenBytes = 0;
+    }
+    hasFrozenEpoch = false;
+    detachedBytes = 0;
+    reclaimedTick = -1;
+  }
+
+  /** Frees dead rows, and evicts rows down to {@code maxBytes} as far as the store has them. */
+  void reclaimMemory(long maxBytes) {
+    if (reclaimedTick != arena.getTick()
+        || (!isEvictionBlocked && getAllocatedBytes() > maxBytes)) {
+      while (sweepNextSlab(maxBytes)) {
+        slots.shrinkIfSparse();
       }
+      reclaimedTick = arena.getTick();
+      isEvictionBlocked = getAllocatedBytes() > maxBytes;
     }
   }
 
-  private long findSlot(int hash, byte[] key) {
-    return slots.find(hash, address -> arena.hasKey(address, key));
+  /** Each sweep removes rows or clears their references, so a series of them ends. */
+  private boolean sweepNextSlab(long maxBytes) {
+    boolean exceedsLimit = getAllocatedBytes() > maxBytes;
+    Allocation fragmented =
+        arena.findFragmentedSlab(exceedsLimit ? MAX_DEAD_SHARE_AT_LIMIT : MAX_DEAD_SHARE);
+    Allocation victim = fragmented == null && exceedsLimit ? arena.findEvictableSlab() : fragmented;
+    if (victim != null) {
+      sweepSlab(victim, /* evictsRows= */ fragmented == null);
+    }
+    return victim != null;
   }
 
-  private PointRow getRow(long slot) {
-    return arena.getRow(HashSlots.getHash(slot), HashSlots.getReference(slot));
+  private void sweepSlab(Allocation allocation, boolean evictsRows) {
+    arena.closeSlab(allocation);
+    if (allocation.frozenPart != null) {
+      allocation.frozenPart.detachFromSlab(allocation.frozenBytes);
+      detachedBytes += allocation.frozenBytes;
+    }
+    RowSlab slab = allocation.slab;
+    int[] rows = new int[SWEEP_BATCH_SIZE];
+    int[] hashes = new int[SWEEP_BATCH_SIZE];
+    for (int row = 0; row < slab.getEndOffset(); ) {
+      int count = 0;
+      for (; row < slab.getEndOffset() && count < SWEEP_BATCH_SIZE; row += slab.getRowBytes(row)) {
+        if (!slab.hasFlag(row, RowSlab.DEAD)) {
+          rows[count] = row;
+          hashes[count++] = slab.hashKey(row, hasher);
+        }
+      }
+      prefetchSlots(hashes, count);
+      for (int index = 0; index < count; index++) {
+        sweepRow(allocation, rows[index], hashes[index], evictsRows);
+      }
+    }
+    arena.freeSlab(allocation);
+  }
+
+  private void sweepRow(Allocation source, int row, int hash, boolean evictsRows) {
+    RowSlab slab = source.slab;
+    long slot = HashSlots.createSlot(hash, source.getAddress(row));
+    int rowEpoch = slab.getEpoch(row);
+    if (evictsRows
+        && rowEpoch != epoch
+        && !isFrozen(rowEpoch)
+        && !slab.hasFlag(row, RowSlab.REFERENCED)) {
+      slots.remove(slot);
+      return;
+    }
+    int rowBytes =
+        Math.min(
+            slab.getRowBytes(row),
+            RowSlab.computeRowBytes(
+                slab.getKeyLength(row), slab.getValueLength(row) + VALUE_SLACK_BYTES));
+    Allocation target = arena.reserveRow(rowBytes, source.hasPriority, /* isSurvivor= */ true);
+    int copy = target.slab.appendCopy(slab, row, rowBytes);
+    slots.replace(slot, HashSlots.createSlot(hash, target.getAddress(copy)));
+    if (evictsRows) {
+      target.slab.setFlag(copy, RowSlab.REFERENCED, false);
+    }
+    if (rowEpoch == epoch) {
+      addChangedBytes(source, -slab.getRowBytes(row));
+      addChangedBytes(target, rowBytes);
+    } else if (isFrozen(rowEpoch)) {
+      target.frozenBytes += rowBytes;
+    }
+  }
+
+  private boolean isFrozen(int rowEpoch) {
+    return hasFrozenEpoch && rowEpoch == epoch - 1;
+  }
+
+  /** A dead row of the frozen epoch keeps its epoch, so its checkpoint still writes it. */
+  private void markDead(Allocation allocation, int row) {
+    RowSlab slab = allocation.slab;
+    slab.setFlag(row, RowSlab.DEAD, true);
+    allocation.deadBytes += slab.getRowBytes(row);
+    if (slab.getEpoch(row) == epoch) {
+      slab.setEpoch(row, RowSlab.NO_EPOCH);
+      addChangedBytes(allocation, -slab.getRowBytes(row));
+    }
+  }
+
+  private void addChangedBytes(Allocation allocation, int byteCount) {
+    allocation.changedBytes += byteCount;
+    changedBytes += byteCount;
+  }
+
+  private int allocateRow(byte[] key, int minValueCapacity, boolean hasPriority) {
+    int rowBytes = RowSlab.computeRowBytes(key.length, minValueCapacity);
+    Allocation allocation = arena.reserveRow(rowBytes, hasPriority, /* isSurvivor= */ false);
+    return allocation.getAddress(allocation.slab.appendRow(key, rowBytes));
+  }
+
+  private long findSlot(int hash, byte[] key) {
+    return slots.find(
+        hash,
+        address -> arena.getAllocation(address).slab.hasKey(RowArena.getRowOffset(address), key));
   }
 }

@@ -1,196 +1,189 @@
 package dev.dockslip.storage.state;
 
-import static dev.dockslip.storage.state.PointRow.TOMBSTONE_LENGTH;
+import static java.util.Objects.requireNonNull;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores point rows in a few large byte arrays, which the garbage collector need not trace.
+ * The {@link RowSlab}s of a {@link PointRowTable}. It allocates them, accounts for their bytes, and
+ * selects those to free.
  *
  * <pre>
- * row:     | key length (4) | value length (4) | value capacity (4) | flags (1) | key | value | slack |
  * address: | slab index (12 bits) | offset in the slab / 8 (20 bits) |
  * </pre>
  *
  * <p>Slabs start small, so that an almost empty arena is cheap, and grow to a size that G1 and ZGC
- * allocate outside the regions they evacuate. {@link #clear} keeps them for reuse.
+ * allocate outside the regions they evacuate.
  */
 final class RowArena {
-
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-  private static final int VALUE_LENGTH_OFFSET = 4;
-  private static final int VALUE_CAPACITY_OFFSET = 8;
-  private static final int FLAGS_OFFSET = 12;
-  private static final int HEADER_BYTES = 13;
-
-  private static final byte STORED = 1;
-  private static final byte CHANGED = 1 << 1;
-
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int TOUCHED_LINE_COUNT = 7;
-
-  private static final int ALIGNMENT_BITS = 3;
   private static final int OFFSET_BITS = 20;
   private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
-  private static final int MIN_SLAB_BITS = 11;
-  private static final int MAX_SLAB_BITS = OFFSET_BITS + ALIGNMENT_BITS;
+  private static final int MIN_SLAB_BYTES = 1 << 10;
+  private static final int MAX_SLAB_BYTES = 1 << (OFFSET_BITS + RowSlab.ALIGNMENT_BITS);
 
-  /** Bounds the unused end of the last slab, which {@link #getUsedBytes} does not count. */
-  private static final int USED_BYTES_PER_NEW_SLAB_BYTE = 8;
+  /** Bounds the unused ends of the open slabs, and the work of freeing one slab. */
+  private static final int ARENA_BYTES_PER_NEW_SLAB_BYTE = 32;
 
   /** Subtracted from each slab's power-of-two size, so that it fills whole heap regions. */
   private static final int ARRAY_HEADER_BYTES = 64;
 
-  private static final byte[] FREE_SLAB = {};
+  /** An unused priority row stays this many times as long as another row. */
+  private static final int PRIORITY_WEIGHT = 16;
 
-  private byte[][] slabs = {};
+  /** Bounds the bytes that an eviction copies for each byte that it can free. */
+  private static final double MAX_RETAINED_SHARE = 0.875;
 
-  private int usedSlabCount;
-  private int position;
-  private long usedBytes;
+  /** A slab and its accounting. */
+  static final class Allocation {
+    final RowSlab slab;
+    final boolean hasPriority;
+    private final int index;
+    private final long creationTick;
 
-  /** Returns the address of a new tombstone with room for {@code minValueCapacity} bytes. */
-  int allocateRow(byte[] key, int minValueCapacity, boolean isStored) {
-    int rowBytes =
-        Math.ceilDiv(HEADER_BYTES + key.length + minValueCapacity, 1 << ALIGNMENT_BITS)
-            << ALIGNMENT_BITS;
-    if (!hasRoomFor(rowBytes)) {
-      startSlab(rowBytes);
+    /** The rows of the current epoch. */
+    int changedBytes;
+
+    /** The rows of the frozen epoch, dead or not. */
+    int frozenBytes;
+
+    int deadBytes;
+
+    /** Null unless a checkpoint reads this slab. */
+    FrozenPointRows.@Nullable Part frozenPart;
+
+    private Allocation(RowSlab slab, boolean hasPriority, int index, long creationTick) {
+      this.slab = slab;
+      this.hasPriority = hasPriority;
+      this.index = index;
+      this.creationTick = creationTick;
     }
-    byte[] slab = slabs[getLastSlabIndex()];
-    INT.set(slab, position, key.length);
-    INT.set(slab, position + VALUE_LENGTH_OFFSET, TOMBSTONE_LENGTH);
-    INT.set(slab, position + VALUE_CAPACITY_OFFSET, rowBytes - HEADER_BYTES - key.length);
-    slab[position + FLAGS_OFFSET] = isStored ? STORED : 0;
-    System.arraycopy(key, 0, slab, position + HEADER_BYTES, key.length);
-    int address = (getLastSlabIndex() << OFFSET_BITS) | (position >>> ALIGNMENT_BITS);
-    position += rowBytes;
-    usedBytes += rowBytes;
-    return address;
-  }
 
-  /**
-   * Overwrites the value at {@code address}, or returns false if {@code length} exceeds the row's
-   * capacity. A length of {@link PointRow#TOMBSTONE_LENGTH} deletes the value.
-   */
-  boolean trySetValue(int address, byte[] source, int offset, int length) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    if (length > (int) INT.get(slab, row + VALUE_CAPACITY_OFFSET)) {
-      return false;
+    int getAddress(int row) {
+      return (index << OFFSET_BITS) | (row >>> RowSlab.ALIGNMENT_BITS);
     }
-    if (length != TOMBSTONE_LENGTH) {
-      System.arraycopy(source, offset, slab, getValueOffset(slab, row), length);
-    }
-    INT.set(slab, row + VALUE_LENGTH_OFFSET, length);
-    return true;
   }
 
-  void markChanged(int address) {
-    getSlab(address)[getRowOffset(address) + FLAGS_OFFSET] |= CHANGED;
+  private final List<Allocation> allocations = new ArrayList<>();
+  private @Nullable Allocation[] allocationsByIndex = new Allocation[1];
+
+  /** The slabs that take rows. Rows that an eviction has kept stay apart from new ones. */
+  private final @Nullable Allocation[] openAllocations = new Allocation[4];
+
+  /** The array of the last freed slab, so that an arena at its limit allocates no memory. */
+  private byte[] spareArray = {};
+
+  private long allocatedBytes;
+
+  /** The number of slabs ever allocated, by which they age. */
+  private long tick;
+
+  static int getRowOffset(int address) {
+    return (address & ((1 << OFFSET_BITS) - 1)) << RowSlab.ALIGNMENT_BITS;
   }
 
-  boolean isChanged(int address) {
-    return (getSlab(address)[getRowOffset(address) + FLAGS_OFFSET] & CHANGED) != 0;
+  Allocation getAllocation(int address) {
+    return requireNonNull(allocationsByIndex[address >>> OFFSET_BITS]);
   }
 
-  PointRow getRow(int hash, int address) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    return new PointRow(
-        hash,
-        slab,
-        row + HEADER_BYTES,
-        (int) INT.get(slab, row),
-        (int) INT.get(slab, row + VALUE_LENGTH_OFFSET),
-        (slab[row + FLAGS_OFFSET] & STORED) != 0);
-  }
-
-  /** Reads one byte of each of the first cache lines at {@code address}, and returns their sum. */
-  int touchRow(int address) {
-    byte[] slab = getSlab(address);
-    int sum = 0;
-    for (int line = 0; line < TOUCHED_LINE_COUNT; line++) {
-      sum += slab[Math.min(getRowOffset(address) + line * CACHE_LINE_BYTES, slab.length - 1)];
-    }
-    return sum;
-  }
-
-  boolean hasKey(int address, byte[] key) {
-    byte[] slab = getSlab(address);
-    int row = getRowOffset(address);
-    return Arrays.equals(slab, row + HEADER_BYTES, getValueOffset(slab, row), key, 0, key.length);
-  }
-
-  long getUsedBytes() {
-    return usedBytes;
+  List<Allocation> getAllocations() {
+    return allocations;
   }
 
   long getAllocatedBytes() {
-    return Arrays.stream(slabs).mapToLong(slab -> slab.length).sum();
+    return allocatedBytes;
   }
 
-  void freeUnusedSlabs() {
-    slabs = Arrays.copyOf(slabs, usedSlabCount);
+  /** Returns a number that changes with each new slab. */
+  long getTick() {
+    return tick;
   }
 
-  /** Removes all rows. Keeps the slabs that held them and frees the rest. */
-  void clear() {
-    freeUnusedSlabs();
-    usedSlabCount = 0;
-    usedBytes = 0;
-  }
-
-  private boolean hasRoomFor(int rowBytes) {
-    return usedSlabCount > 0
-        && position < 1 << MAX_SLAB_BITS
-        && rowBytes <= slabs[getLastSlabIndex()].length - position;
-  }
-
-  private int getLastSlabIndex() {
-    return usedSlabCount - 1;
-  }
-
-  private void startSlab(int rowBytes) {
-    if (usedSlabCount == MAX_SLAB_COUNT) {
-      throw new IllegalStateException(
-          "uncheckpointed point rows exceed %d slabs (%d bytes)"
-              .formatted(usedSlabCount, usedBytes));
+  /** Returns a slab to which a row of {@code rowBytes} can be appended. */
+  Allocation reserveRow(int rowBytes, boolean hasPriority, boolean isSurvivor) {
+    int kind = (hasPriority ? 2 : 0) + (isSurvivor ? 1 : 0);
+    Allocation open = openAllocations[kind];
+    if (open != null && rowBytes <= open.slab.bytes.length - open.slab.getEndOffset()) {
+      return open;
     }
-    if (usedSlabCount > 0) {
-      usedBytes += slabs[getLastSlabIndex()].length - position;
-    }
-    int index = usedSlabCount;
-    int powerOfTwo =
+    int slabBytes =
         Math.clamp(
-            Long.highestOneBit(usedBytes / USED_BYTES_PER_NEW_SLAB_BYTE),
-            1 << MIN_SLAB_BITS,
-            1 << MAX_SLAB_BITS);
-    int slabBytes = Math.max(powerOfTwo - ARRAY_HEADER_BYTES, rowBytes);
-    if (index == slabs.length) {
-      slabs = Arrays.copyOf(slabs, index + 1);
-      slabs[index] = FREE_SLAB;
+                Long.highestOneBit(allocatedBytes / ARENA_BYTES_PER_NEW_SLAB_BYTE),
+                MIN_SLAB_BYTES,
+                MAX_SLAB_BYTES)
+            - ARRAY_HEADER_BYTES;
+    if (rowBytes > slabBytes / 2) {
+      return addSlab(new byte[rowBytes], hasPriority);
     }
-    if (slabs[index].length < slabBytes) {
-      slabs[index] = new byte[slabBytes];
+    byte[] array = spareArray;
+    spareArray = new byte[0];
+    boolean isReusable =
+        array.length >= Math.max(rowBytes, slabBytes / 4)
+            && array.length <= Math.min(MAX_SLAB_BYTES, 3 * slabBytes);
+    Allocation added = addSlab(isReusable ? array : new byte[slabBytes], hasPriority);
+    openAllocations[kind] = added;
+    return added;
+  }
+
+  /** Ends the appending to a slab that is about to be freed. */
+  void closeSlab(Allocation allocation) {
+    Arrays.asList(openAllocations).replaceAll(open -> allocation.equals(open) ? null : open);
+  }
+
+  /** Frees a closed slab, to which no slot refers. */
+  void freeSlab(Allocation allocation) {
+    allocations.remove(allocation);
+    allocationsByIndex[allocation.index] = null;
+    allocatedBytes -= allocation.slab.bytes.length;
+    if (allocation.frozenPart == null
+        && allocation.slab.bytes.length <= allocatedBytes / (ARENA_BYTES_PER_NEW_SLAB_BYTE / 2)) {
+      spareArray = allocation.slab.bytes;
     }
-    usedSlabCount++;
-    position = 0;
   }
 
-  private byte[] getSlab(int address) {
-    return slabs[address >>> OFFSET_BITS];
+  /** Returns a slab without frozen rows, of which at least {@code minDeadShare} is dead. */
+  @Nullable Allocation findFragmentedSlab(double minDeadShare) {
+    for (Allocation allocation : allocations) {
+      if (allocation.frozenBytes == 0
+          && allocation.deadBytes >= minDeadShare * allocation.slab.bytes.length) {
+        return allocation;
+      }
+    }
+    return null;
   }
 
-  private static int getRowOffset(int address) {
-    return (address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS;
+  /** Returns the oldest slab, by weighted age, of those with enough rows that may be evicted. */
+  @Nullable Allocation findEvictableSlab() {
+    Allocation oldest = null;
+    long maxAge = -1;
+    for (Allocation allocation : allocations) {
+      // A frozen row is copied for the table, and again for its checkpoint.
+      long retainedBytes = allocation.changedBytes + 2L * allocation.frozenBytes;
+      long age = (tick - allocation.creationTick) * (allocation.hasPriority ? 1 : PRIORITY_WEIGHT);
+      if (age > maxAge && retainedBytes <= MAX_RETAINED_SHARE * allocation.slab.getEndOffset()) {
+        oldest = allocation;
+        maxAge = age;
+      }
+    }
+    return oldest;
   }
 
-  private static int getValueOffset(byte[] slab, int row) {
-    return row + HEADER_BYTES + (int) INT.get(slab, row);
+  private Allocation addSlab(byte[] array, boolean hasPriority) {
+    int index = Arrays.asList(allocationsByIndex).indexOf(null);
+    if (index < 0) {
+      index = allocationsByIndex.length;
+      if (index == MAX_SLAB_COUNT) {
+        throw new IllegalStateException(
+            "point rows exceed %d slabs (%d bytes)".formatted(index, allocatedBytes));
+      }
+      allocationsByIndex = Arrays.copyOf(allocationsByIndex, 2 * index);
+    }
+    Allocation allocation = new Allocation(new RowSlab(array), hasPriority, index, ++tick);
+    allocationsByIndex[index] = allocation;
+    allocations.add(allocation);
+    allocatedBytes += array.length;
+    return allocation;
   }
 }

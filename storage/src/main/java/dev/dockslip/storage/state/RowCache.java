@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +26,8 @@ import org.jspecify.annotations.Nullable;
  * in a hash table, and are never scanned or deleted by prefix. All other rows are ordered. A key
  * must not be empty or consist of that tag alone.
  *
- * <p>A read consults the active changes, the frozen changes and then the store. Two point row
- * tables alternate between the first two roles. The active one also takes the rows that are read,
- * and the frozen one remains a read cache after its checkpoint, until it is cleared to become
- * active again. A row therefore stays in memory while it is used once per checkpoint interval, and
- * a cache in a steady state allocates nothing for its tables.
+ * <p>Point rows stay in their table after a read or a checkpoint, until their memory is needed. A
+ * read of an ordered row consults the active changes, the frozen changes and then the store.
  */
 public final class RowCache implements RowReader {
   /** The first key byte of point rows. */
@@ -43,8 +42,14 @@ public final class RowCache implements RowReader {
   /** A scan passes this many deleted rows in about 0.2 s. */
   static final int MAX_TOMBSTONE_COUNT = 1 << 18;
 
-  /** A table that filled at the current bound stays below this multiple of it, as a rule. */
-  private static final double MAX_RETAINED_TABLE_RATIO = 1.5;
+  /** Eviction keeps this share of the memory free for the next changes. */
+  private static final double FREE_MEMORY_SHARE = 1.0 / 32;
+
+  /** It also keeps this much free per changed byte, for the copies made during a checkpoint. */
+  private static final double FREE_BYTES_PER_CHANGED_BYTE = 0.25;
+
+  /** The share of the memory that the values of one {@link RowLoad} may take. */
+  private static final double MAX_LOAD_SHARE = 0.25;
 
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
 
@@ -52,29 +57,35 @@ public final class RowCache implements RowReader {
   private final KeyHasher hasher;
   private final ScanCache storedRows;
   private final EmptyRanges emptyRanges;
-  private RowChanges active = new RowChanges(new PointRowTable());
+  private final PointRowTable pointRows;
+  private OrderedRowChanges orderedRows = new OrderedRowChanges();
   private @Nullable RowChanges frozen;
-  private PointRowTable previousPointRows = new PointRowTable();
-  private long maxActiveBytes;
+  private long frozenPointBytes;
+  private long maxBytes;
   private long copiedBytes;
 
+  /** Creates a cache that evicts nothing. */
   public RowCache(PartitionStore store) {
-    this(store, Long.MAX_VALUE);
+    this(store, Long.MAX_VALUE, _ -> false);
   }
 
   /**
-   * Creates a cache that keeps the rows that it reads while it has under {@code maxActiveBytes}.
+   * Creates a cache that evicts unchanged rows to stay below {@code maxBytes}.
+   *
+   * @param isPriorityKey selects the point rows that stay much longer than the others
    */
-  public RowCache(PartitionStore store, long maxActiveBytes) {
-    this(store, maxActiveBytes, System::nanoTime);
+  public RowCache(PartitionStore store, long maxBytes, Predicate<byte[]> isPriorityKey) {
+    this(store, maxBytes, isPriorityKey, System::nanoTime);
   }
 
-  RowCache(PartitionStore store, long maxActiveBytes, LongSupplier nanoClock) {
+  RowCache(
+      PartitionStore store, long maxBytes, Predicate<byte[]> isPriorityKey, LongSupplier nanoClock) {
     emptyRanges = new EmptyRanges(nanoClock);
     this.store = store;
-    this.maxActiveBytes = maxActiveBytes;
+    this.maxBytes = maxBytes;
     hasher = store.getKeyHasher();
     storedRows = new ScanCache(store::scan);
+    pointRows = new PointRowTable(hasher, isPriorityKey);
   }
 
   @Override
@@ -87,11 +98,24 @@ public final class RowCache implements RowReader {
     return value;
   }
 
+  /**
+   * Returns a point row's value without copying it, or an empty buffer if there is no row. The
+   * caller must not change the buffer's array, which is valid until the next use of this cache.
+   */
+  public ByteBuffer viewPointRow(byte[] key) {
+    PointRow row = pointRows.findRow(hasher.hashKey(key), key);
+    if (row == null || row.isTombstone()) {
+      return ByteBuffer.wrap(Objects.requireNonNullElse(get(key), new byte[0]));
+    }
+    copiedBytes += row.valueLength();
+    return ByteBuffer.wrap(row.buffer(), row.getValueOffset(), row.valueLength());
+  }
+
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     checkOrderedPrefix(prefix);
     RowScanner olderRows = frozen == null ? storedRows : frozen.orderedRows.layerOver(storedRows);
-    emptyRanges.scan(active.orderedRows.layerOver(olderRows), prefix, startKey, visitor);
+    emptyRanges.scan(orderedRows.layerOver(olderRows), prefix, startKey, visitor);
   }
 
   /**
@@ -103,39 +127,41 @@ public final class RowCache implements RowReader {
     for (int index = 0; index < count; index++) {
       prefetchHashes[index] = hasher.hashKey(keyGetter.apply(items.get(index)));
     }
-    previousPointRows.prefetchRows(
-        prefetchHashes, active.pointRows.prefetchRows(prefetchHashes, count));
+    pointRows.prefetchRows(prefetchHashes, count);
   }
 
   /** Returns the reads of those point rows with {@code keys} that are not in memory, if any. */
   public @Nullable RowLoad createLoad(List<byte[]> keys) {
     List<byte[]> missingKeys = new ArrayList<>();
     Set<Integer> missingHashes = new HashSet<>();
-    int[] hashes = keys.stream().mapToInt(hasher::hashKey).toArray();
-    active.pointRows.prefetchSlots(hashes, hashes.length);
-    previousPointRows.prefetchSlots(hashes, hashes.length);
-    for (int index = 0; index < hashes.length; index++) {
-      int hash = hashes[index];
-      if (!active.pointRows.containsHash(hash)
-          && !previousPointRows.containsHash(hash)
-          && missingHashes.add(hash)) {
-        missingKeys.add(keys.get(index));
+    for (int start = 0; start < keys.size(); start += PREFETCH_BATCH_SIZE) {
+      int count = Math.min(keys.size() - start, PREFETCH_BATCH_SIZE);
+      for (int index = 0; index < count; index++) {
+        prefetchHashes[index] = hasher.hashKey(keys.get(start + index));
+      }
+      pointRows.prefetchSlots(prefetchHashes, count);
+      for (int index = 0; index < count; index++) {
+        int hash = prefetchHashes[index];
+        if (!pointRows.containsHash(hash) && missingHashes.add(hash)) {
+          missingKeys.add(keys.get(start + index));
+        }
       }
     }
     return missingKeys.isEmpty()
         ? null
-        : new RowLoad(store, missingKeys, active, maxActiveBytes - getActiveBytes());
+        : new RowLoad(store, missingKeys, orderedRows, (long) (MAX_LOAD_SHARE * maxBytes));
   }
 
   /** Keeps the rows of a load whose reads have all ended, unless they may have changed since. */
   public void finishLoad(RowLoad load) {
-    if (load.hasFailed || !load.activeChanges.equals(active)) {
+    // A row that has changed since the load began is still in the table, unless a checkpoint began.
+    if (load.hasFailed || !load.activeChanges.equals(orderedRows)) {
       return;
     }
     for (int index = 0; index < load.values.length; index++) {
       byte[] key = load.keys.get(index);
       int hash = hasher.hashKey(key);
-      if (load.isRetained[index] && !active.pointRows.containsHash(hash)) {
+      if (load.isRetained[index] && !pointRows.containsHash(hash)) {
         keepUnchangedRow(hash, key, load.values[index]);
       }
     }
@@ -151,11 +177,7 @@ public final class RowCache implements RowReader {
     Map<byte[], Boolean> existence =
         new TreeMap<>(Comparator.comparingLong(hasher::getPosition).thenComparing(RowKeys.ORDER));
     store.listPointKeys(position, count).forEach(key -> existence.put(key, true));
-    for (PointRowTable table : List.of(previousPointRows, active.pointRows)) {
-      table
-          .listRows(position, count)
-          .forEach(row -> existence.put(row.copyKey(), !row.isTombstone()));
-    }
+    pointRows.listRows(position, count).forEach(row -> existence.put(row.copyKey(), !row.isTombstone()));
     // Each layer has listed all its keys up to this position.
     long lastPosition =
         existence.keySet().stream()
@@ -182,8 +204,9 @@ public final class RowCache implements RowReader {
   public void put(byte[] key, byte[] source, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, source.length);
     if (RowKeys.isPointKey(key)) {
-      active.pointRows.put(hasher.hashKey(key), key, source, offset, length);
+      pointRows.put(hasher.hashKey(key), key, source, offset, length);
       copiedBytes += length;
+      reclaimMemory();
     } else {
       put(key, Arrays.copyOfRange(source, offset, offset + length));
     }
@@ -201,10 +224,11 @@ public final class RowCache implements RowReader {
   /** Deletes a row without reading it. The cache may keep {@code key}. */
   public void delete(byte[] key) {
     if (RowKeys.isPointKey(key)) {
-      active.pointRows.put(hasher.hashKey(key), key, key, 0, PointRow.TOMBSTONE_LENGTH);
+      pointRows.put(hasher.hashKey(key), key, key, 0, PointRow.TOMBSTONE_LENGTH);
     } else {
-      active.orderedRows.delete(key);
+      orderedRows.delete(key);
     }
+    reclaimMemory();
   }
 
   /**
@@ -213,27 +237,33 @@ public final class RowCache implements RowReader {
    */
   public void deletePrefix(byte[] prefix) {
     checkOrderedPrefix(prefix);
-    active.orderedRows.deletePrefix(prefix);
+    orderedRows.deletePrefix(prefix);
   }
 
   /** Changes the bound of the constructor. A lower one evicts rows that the store has too. */
-  public void setMaxActiveBytes(long byteCount) {
-    boolean isLower = byteCount < maxActiveBytes;
-    maxActiveBytes = byteCount;
-    if (isLower) {
-      active.pointRows.trimMemory(byteCount);
-      evictOversizedTable();
-    }
+  public void setMaxBytes(long byteCount) {
+    maxBytes = byteCount;
+    reclaimMemory();
   }
 
-  /** Returns the memory of the rows that were used since the last {@link #freezeChanges}. */
+  /** Returns the memory of the changes since the last {@link #freezeChanges}. */
   public long getActiveBytes() {
-    return active.pointRows.getUsedBytes() + active.orderedRows.getUsedBytes();
+    return pointRows.getChangedBytes() + orderedRows.getUsedBytes();
+  }
+
+  /** Returns the memory of all rows. It exceeds the bound only while too few can be evicted. */
+  public long getUsedBytes() {
+    return pointRows.getAllocatedBytes() + getOrderedBytes();
+  }
+
+  /** Returns whether eviction can no longer keep enough memory free without a checkpoint. */
+  public boolean isShortOfMemory() {
+    return getUsedBytes() > maxBytes - getReservedBytes() / 2;
   }
 
   /** Returns whether the active changes need a checkpoint, so that their tombstones can go. */
   public boolean hasManyTombstones() {
-    return active.orderedRows.getTombstoneCount() >= MAX_TOMBSTONE_COUNT;
+    return orderedRows.getTombstoneCount() >= MAX_TOMBSTONE_COUNT;
   }
 
   /** Returns the size of all reads and writes of point rows since {@link #freezeChanges}. */
@@ -250,11 +280,10 @@ public final class RowCache implements RowReader {
     if (frozen != null) {
       throw new IllegalStateException("the previous frozen changes have not been released");
     }
-    frozen = active;
+    frozenPointBytes = pointRows.getChangedBytes();
+    frozen = new RowChanges(pointRows.freezeEpoch(), orderedRows);
+    orderedRows = new OrderedRowChanges();
     copiedBytes = 0;
-    previousPointRows.clear();
-    active = new RowChanges(previousPointRows);
-    previousPointRows = frozen.pointRows;
     return frozen;
   }
 
@@ -266,41 +295,50 @@ public final class RowCache implements RowReader {
     frozen.release();
     storedRows.clear();
     frozen = null;
-    evictOversizedTable();
+    frozenPointBytes = 0;
+    pointRows.releaseFrozenEpoch();
+    reclaimMemory();
   }
 
-  private void evictOversizedTable() {
-    if (frozen == null
-        && previousPointRows.getAllocatedBytes() > MAX_RETAINED_TABLE_RATIO * maxActiveBytes) {
-      previousPointRows = new PointRowTable();
-    }
+  private void reclaimMemory() {
+    pointRows.reclaimMemory(maxBytes - getReservedBytes() - getOrderedBytes());
+  }
+
+  private long getReservedBytes() {
+    long changedBytes = Math.max(pointRows.getChangedBytes(), frozenPointBytes);
+    return (long) (FREE_MEMORY_SHARE * maxBytes + FREE_BYTES_PER_CHANGED_BYTE * changedBytes);
+  }
+
+  private long getOrderedBytes() {
+    return orderedRows.getUsedBytes() + (frozen == null ? 0 : frozen.orderedRows.getUsedBytes());
   }
 
   private byte @Nullable [] getPointRow(byte[] key) {
     int hash = hasher.hashKey(key);
-    PointRow row = active.pointRows.findRow(hash, key);
+    PointRow row = pointRows.findRow(hash, key);
     if (row != null) {
       return row.copyValue();
     }
-    row = previousPointRows.findRow(hash, key);
-    byte[] value = row != null ? row.copyValue() : store.get(key);
+    byte[] value = store.get(key);
     keepUnchangedRow(hash, key, value);
     return value;
   }
 
   private void keepUnchangedRow(int hash, byte[] key, byte @Nullable [] value) {
-    if (getActiveBytes() < maxActiveBytes) {
-      active.pointRows.addUnchanged(hash, key, value);
+    if (getUsedBytes() < maxBytes) {
+      pointRows.addUnchanged(hash, key, value);
+      reclaimMemory();
     }
   }
 
   private void putOrderedRow(byte[] key, byte[] value, boolean isAbsent) {
     emptyRanges.excludeKey(key);
-    active.orderedRows.put(key, value, isAbsent);
+    orderedRows.put(key, value, isAbsent);
+    reclaimMemory();
   }
 
   private byte @Nullable [] getOrderedRow(byte[] key) {
-    return active.orderedRows.get(key, this::getOlderOrderedRow);
+    return orderedRows.get(key, this::getOlderOrderedRow);
   }
 
   private byte @Nullable [] getOlderOrderedRow(byte[] key) {

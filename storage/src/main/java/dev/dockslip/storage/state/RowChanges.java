@@ -5,16 +5,21 @@ package dev.dockslip.storage.state;
  * thread, from {@link RowCache#freezeChanges} until {@link RowCache#releaseFrozenChanges}.
  */
 public final class RowChanges {
-  final PointRowTable pointRows;
-  final OrderedRowChanges orderedRows = new OrderedRowChanges();
+  final FrozenPointRows pointRows;
+  final OrderedRowChanges orderedRows;
 
   private volatile boolean released;
 
-  RowChanges(PointRowTable emptyTable) {
-    pointRows = emptyTable;
+  RowChanges(FrozenPointRows pointRows, OrderedRowChanges orderedRows) {
+    this.pointRows = pointRows;
+    this.orderedRows = orderedRows;
   }
 
-  /** Marks that {@link #pointRows} may be reused for other changes. */
+  static RowChanges createEmpty(KeyHasher hasher) {
+    return new RowChanges(new FrozenPointRows(RowSlab.NO_EPOCH, hasher), new OrderedRowChanges());
+  }
+
+  /** Marks that the memory of {@link #pointRows} may be changed again. */
   void release() {
     released = true;
   }

@@ -14,7 +14,7 @@ public final class RowLoad {
   final boolean[] isRetained;
 
   /** The changes that were active at the start. The values hold only for as long as they are. */
-  final RowChanges activeChanges;
+  final OrderedRowChanges activeChanges;
 
   volatile boolean hasFailed;
 
@@ -23,7 +23,7 @@ public final class RowLoad {
   private final AtomicLong remainingBytes;
 
   /** Retains values of at most {@code maxBytes}, because a key does not tell its row's size. */
-  RowLoad(PartitionStore store, List<byte[]> keys, RowChanges activeChanges, long maxBytes) {
+  RowLoad(PartitionStore store, List<byte[]> keys, OrderedRowChanges activeChanges, long maxBytes) {
     this.store = store;
     this.keys = keys;
     this.activeChanges = activeChanges;

@@ -34,7 +34,7 @@ final class RowCacheModel {
     this.seed = seed;
     random = new SplittableRandom(seed);
     store = emptyStore;
-    cache = createCache(Long.MAX_VALUE);
+    cache = createCache();
   }
 
   void runSteps(int stepCount) {
@@ -56,6 +56,8 @@ final class RowCacheModel {
         assertThat(TestRows.listPointKeys(cache, random.nextInt(1, 60)))
             .as("seed %d", seed)
             .containsExactlyInAnyOrderElementsOf(expectedRows.headMap("\1").keySet());
+      } else if (choice < 606) {
+        cache.setMaxBytes(drawMaxBytes());
       } else if (choice < 830) {
         String key = createKey();
         assertThat(getValue(cache, key)).as("seed %d", seed).isEqualTo(expectedRows.get(key));
@@ -131,10 +133,14 @@ final class RowCacheModel {
   }
 
   private void dropCache() {
-    cache = createCache(random.nextBoolean() ? 2000 : Long.MAX_VALUE);
+    cache = createCache();
     expectedRows = new TreeMap<>(expectedStoredRows);
     expectedFrozenRows = null;
     unwrittenChanges = null;
+  }
+
+  private long drawMaxBytes() {
+    return random.nextInt(4) == 0 ? Long.MAX_VALUE : random.nextLong(1, 100_000);
   }
 
   private String createKey() {
@@ -158,10 +164,10 @@ final class RowCacheModel {
    * Its clock makes about half of the searches for a row slow, so that {@link EmptyRanges} has
    * ranges.
    */
-  private RowCache createCache(long maxActiveBytes) {
+  private RowCache createCache() {
     SplittableRandom clockRandom = new SplittableRandom(seed);
     AtomicLong nowNanos = new AtomicLong();
     return new RowCache(
-        store, maxActiveBytes, () -> nowNanos.addAndGet(clockRandom.nextLong(2_000_000)));
+        store, drawMaxBytes(), key -> key.length % 2 == 0, () -> nowNanos.addAndGet(clockRandom.nextLong(2_000_000)));
   }
 }
