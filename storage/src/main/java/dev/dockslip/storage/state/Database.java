@@ -252,6 +252,13 @@ final class Database implements AutoCloseable {
     return new ColumnFamilyDescriptor(name, options.columnFamily);
   }
 
+  /** Must precede the deletion of a segment, which the mirror's last checkpoint may still name. */
+  void updateManifestMirror() {
+    if (manifestMirror != null) {
+      manifestMirror.copyNewBytes();
+    }
+  }
+
   /** Returns whether {@link #close} was called, so that long operations should end early. */
   boolean isClosing() {
     return isClosing;
@@ -271,9 +278,7 @@ final class Database implements AutoCloseable {
       if (!closed) {
         closed = true;
         resources.forEach(AbstractNativeReference::close);
-        if (manifestMirror != null) {
-          manifestMirror.copyNewBytes();
-        }
+        updateManifestMirror();
         rocksDb.close();
         options.close();
         segments.close();

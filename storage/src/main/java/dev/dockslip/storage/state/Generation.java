@@ -155,6 +155,7 @@ final class Generation {
           db -> {
             db.dropColumnFamily(columnFamily);
             columnFamily.close();
+            database.updateManifestMirror();
             pointRows.removeAllSegments();
           });
     }
@@ -312,6 +313,7 @@ final class Generation {
     hasUnfinishedCheckpoint = true;
     storeChanges(db, newCheckpoint, changes);
     hasUnfinishedCheckpoint = false;
+    database.updateManifestMirror();
     pointRows.removeEmptySegments();
     deleteObsoleteFiles(db);
   }

@@ -105,6 +105,23 @@ final class StoreRepairTest {
   }
 
   @Test
+  void mirrorNamesNoSegmentThatACheckpointHasDeleted() throws IOException {
+    byte[] mirrorAtCrash;
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(2);
+      TestRows.writeRows(partition, 1, Map.of(TestRows.POINT + "a", "1"));
+      TestRows.writeRows(partition, 2, Map.of(TestRows.POINT + "a", "2"));
+      mirrorAtCrash = Files.readAllBytes(directory.resolve("MIRROR"));
+    }
+    Files.write(directory.resolve("MIRROR"), mirrorAtCrash);
+    Files.write(findManifest(), new byte[0]);
+
+    try (RocksDbStateStore store = openStore()) {
+      assertThat(TestRows.getValue(store.openPartition(2), TestRows.POINT + "a")).isEqualTo("2");
+    }
+  }
+
+  @Test
   void restoredCopyWithADamagedManifestKeepsItsRows() throws IOException {
     byte[] bytes = Files.readAllBytes(findManifest());
     bytes[0] ^= (byte) 0xFF;
