@@ -68,7 +68,11 @@ public final class DecodedEntry {
   /** Stores the result of a patch. A row that it has left as it was needs no checkpoint. */
   static void storePatchedRow(RowCache rows, byte[] key, SectionedRow before, SectionedRow after) {
     storePatchedRow(
-        rows, key, ByteBuffer.wrap(before.bytes(), 0, before.getLength()), after.bytes(), after.getLength());
+        rows,
+        key,
+        ByteBuffer.wrap(before.bytes(), 0, before.getLength()),
+        after.bytes(),
+        after.getLength());
   }
 
   private static void storePatchedRow(

@@ -184,7 +184,8 @@ final class ReplicatedRows {
 
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
   void startCheckpointIfNeeded() {
-    if (expediteAction != null && (cache.getActiveBytes() >= maxDirtyBytes / 4 || cache.isShortOfMemory())) {
+    if (expediteAction != null
+        && (cache.getActiveBytes() >= maxDirtyBytes / 4 || cache.isShortOfMemory())) {
       expediteAction.run();
       expediteAction = null;
     }

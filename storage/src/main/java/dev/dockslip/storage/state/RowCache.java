@@ -79,7 +79,10 @@ public final class RowCache implements RowReader {
   }
 
   RowCache(
-      PartitionStore store, long maxBytes, Predicate<byte[]> isPriorityKey, LongSupplier nanoClock) {
+      PartitionStore store,
+      long maxBytes,
+      Predicate<byte[]> isPriorityKey,
+      LongSupplier nanoClock) {
     emptyRanges = new EmptyRanges(nanoClock);
     this.store = store;
     this.maxBytes = maxBytes;
@@ -177,7 +180,9 @@ public final class RowCache implements RowReader {
     Map<byte[], Boolean> existence =
         new TreeMap<>(Comparator.comparingLong(hasher::getPosition).thenComparing(RowKeys.ORDER));
     store.listPointKeys(position, count).forEach(key -> existence.put(key, true));
-    pointRows.listRows(position, count).forEach(row -> existence.put(row.copyKey(), !row.isTombstone()));
+    pointRows
+        .listRows(position, count)
+        .forEach(row -> existence.put(row.copyKey(), !row.isTombstone()));
     // Each layer has listed all its keys up to this position.
     long lastPosition =
         existence.keySet().stream()

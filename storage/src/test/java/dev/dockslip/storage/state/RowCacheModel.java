@@ -168,6 +168,9 @@ final class RowCacheModel {
     SplittableRandom clockRandom = new SplittableRandom(seed);
     AtomicLong nowNanos = new AtomicLong();
     return new RowCache(
-        store, drawMaxBytes(), key -> key.length % 2 == 0, () -> nowNanos.addAndGet(clockRandom.nextLong(2_000_000)));
+        store,
+        drawMaxBytes(),
+        key -> key.length % 2 == 0,
+        () -> nowNanos.addAndGet(clockRandom.nextLong(2_000_000)));
   }
 }

@@ -91,7 +91,8 @@ final class TombstoneScanTest {
   }
 
   private RowCache createCache() {
-    return new RowCache(store, Long.MAX_VALUE, _ -> false, () -> passedTombstoneCount * NANOS_PER_TOMBSTONE);
+    return new RowCache(
+        store, Long.MAX_VALUE, _ -> false, () -> passedTombstoneCount * NANOS_PER_TOMBSTONE);
   }
 
   private PartitionStore createStore() {
