@@ -1,7 +1,5 @@
 # The row cache
 
-The code that this entry describes is not on main.
-
 ## Problem
 
 At `3f50a6f4`, a `fleet` event cost 24 µs on the development machine. In percent of a node's samples: cold reads
@@ -17,18 +15,33 @@ made it fewer.
 | Map the segments | Not built. The pages count as resident memory, and a page fault delays safepoints |
 | Move each changed row to the end of a log, as FASTER does | Not built. Checkpoints read sequentially, but every interval turns half of the rows into garbage |
 | Free lists by size | Not built. No copying, but the memory stays with sizes that are no longer used |
-| **One table, changed in place, with CLOCK eviction** | Chosen, together with [smaller rows](../row-dictionary.md) |
+| **One table, changed in place, with CLOCK eviction** | Chosen, together with [smaller rows](row-dictionary.md) |
+
+The table was built twice. The first build did not reach main; its measurements are under "The first build".
 
 ## Design
 
-- **A row has the epoch of its last change.** A checkpoint reads the previous epoch's rows where they are. A change
-  meanwhile goes to a copy, for which an eighth of the memory stays free.
-- **Each slab lists its changed rows**, so a checkpoint's cost follows the changes and not the cache's size.
-- **Eviction takes the oldest slab**, a few rows per write, and appends the rows that stay. If a checkpoint still
-  needs rows of that slab, they are copied out. Otherwise one hot row would pin a slab, and stop eviction.
-- **Checkpoints no longer visit rows in hash order**, so they prefetch the store's index in batches. So do reads.
+- **A row has the epoch of its last change.** A checkpoint steps through the slabs that have rows of the frozen
+  epoch, and reads them where they are. A change meanwhile goes to a copy.
+- **Eviction takes one slab at a time**, and appends the rows that are referenced or uncheckpointed to another.
+  If a checkpoint still needs rows of that slab, they are copied out. Otherwise one hot row would pin a slab.
+- **Main rows have slabs of their own, which age 16 times more slowly.** Every use of a key's other rows needs its
+  main row too, and a miss costs the same for a small row as for a large one.
+- **Surviving rows stay apart from new ones**, so slabs tend to be wholly changed or wholly unchanged.
+- **Only changes start a checkpoint.** Before, reads filled the active table too.
+- **Followers patch from the slab**, without a copy of the old row.
+- **The rows' default is half of the heap**, instead of 7/16. The [index](row-index-file.md) needs less.
 
-## Results
+These were rejected by reasoning, and not built:
+
+| option | reason |
+| --- | --- |
+| Copy the changed rows at the freeze, as the prototype did | Tens of MB per partition on its own thread, and as much memory again |
+| Save a row's old bytes, and change it in place during a checkpoint | No dead rows, but the two threads need a protocol per row. Rows that grow need compaction anyway |
+| More CLOCK credits for main rows, in shared slabs | Each pass would copy all main rows in order to evict the others |
+| Rows outside the heap | Slabs already hide them from the collector, and a dropped cache would need an explicit release |
+
+## The first build
 
 Single verified runs of 30 s on a machine whose other 18 cores went from idle to saturated during the series. The
 totals therefore understate the gains; compare the thread groups. All figures are µs per event.
@@ -42,11 +55,11 @@ totals therefore understate the gains; compare the thread groups. All figures ar
 
 **One table alone showed no gain in the total.** The main rows still did not fit, and evicting costs CPU. We had also
 expected fewer checkpoints, but the log's retention requests one every 8 million events or so. The small changes
-were not measured alone. [Performance](../../docs/performance.md) has the current figures.
+were not measured alone. [Performance](../docs/performance.md) has the current figures.
 
 On an idle machine, `af69339` then took 19.7 µs and 1,179 disk bytes. On another, `c5b6fb6` took 24.5 µs and 2,163
 bytes: checkpoints 2.1 instead of 1.1, reads in advance 1.9 instead of 1.4, and workers 15.8 instead of 13.1. It
-checkpoints four times as often, for [a shorter restart](startup.md#the-replay), which accounts for the bytes. We did
+checkpoints four times as often, for a shorter restart, which accounts for the bytes. We did
 not separate that from the other changes in between, or from the difference between the machines.
 
 The profile is now flat: JSON of events and emits 9%, followers' apply 10, checkpoints 8, the event loop 8, LZ4 6,
@@ -56,7 +69,7 @@ did not build it: it would be a second parser of untrusted input, with Jackson a
 The three nodes allocate about 16 KB per event, and no site has more than 7% of that. Followers no longer copy
 the row that they patch, and short strings need no temporary array; that gain was not measured.
 
-## What a flat profile leaves
+### What a flat profile leaves
 
 Differences of a few percent vanish between runs on a shared machine. So each of one cluster's three nodes ran another build
 or other flags, with the hubs' share reduced, and we compared their workers' CPU time. Equal nodes differed by about 3%.
@@ -96,7 +109,9 @@ batches last a second. Twice its rate would need half of this table to go. We fo
 | Warm the cache by reading recent segments in order | Halves the cost of the cold reads, but pays it all in the first seconds, when CPU is scarcest |
 | Buckets of timer hints instead of a row per key | 1.5%, and a new format |
 
-## A handler's cold reads
+### A handler's cold reads
+
+This part is not on main.
 
 Main rows are read in advance, but nobody knows which large value or map a handler will read.
 
@@ -114,9 +129,3 @@ mechanism, but its effect on throughput beyond the page cache was not measured.
 One simulator seed paused a key as a suspected message loop with deferred runs, and not without them. Any change
 alters a seed's whole run, and that seed passed after the next rebase, so the cause is not known. A key whose
 rows do not stay cached is deferred at every input, and may have fallen behind its messages.
-
-## Bundles, reviewed
-
-No fault was found in their creation, overflow or deletion. But each operation decoded the whole bundle into a
-tree, on every replica; `Bundle` now searches the encoded bytes. A handler that deletes its key and writes a map in
-the same invocation leaves that key without a bundle, which is only slower.
