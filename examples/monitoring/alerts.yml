@@ -44,13 +44,6 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} refuses input for lack of disk space"
 
-      - alert: DockslipRowIndexNearlyFull
-        expr: dockslip_row_index_bytes > 0.8 * dockslip_row_index_limit_bytes
-        for: 0s
-        labels: {severity: warning}
-        annotations:
-          summary: "Node {{ $labels.instance }} holds nearly as many keys as its heap allows, and will refuse input"
-
       - alert: DockslipKeysPaused
         expr: sum(dockslip_paused_keys) > 0
         for: 5m

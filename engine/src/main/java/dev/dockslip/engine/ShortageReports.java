@@ -25,11 +25,7 @@ final class ShortageReports {
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final List<Shortage> MOST_RESTRICTIVE_FIRST =
-      List.of(
-          Shortage.DISK_RESERVE,
-          Shortage.ROW_INDEX_RESERVE,
-          Shortage.DISK_SPACE,
-          Shortage.ROW_INDEX_MEMORY);
+      List.of(Shortage.DISK_RESERVE, Shortage.DISK_SPACE);
 
   private record Report(int peerId, Shortage shortage) {}
 
@@ -88,8 +84,7 @@ final class ShortageReports {
    * Returns what restricts {@code partition} while this node leads it, or null.
    *
    * <p>Learners, and followers that are a minority of {@code voters}, may fill their disks: they
-   * then stop, like any failed node, instead of making their partitions unavailable. One full row
-   * index suffices, because a node whose index outgrows its heap cannot open its rows again.
+   * then stop, like any failed node, instead of making their partitions unavailable.
    */
   @Nullable PartitionShortage findShortage(
       Placement placement, int partition, List<Integer> voters) {
@@ -100,8 +95,7 @@ final class ShortageReports {
     for (Shortage shortage : MOST_RESTRICTIVE_FIRST) {
       List<Integer> nodeIds = listAffectedNodeIds(replicas, shortage);
       boolean isTolerated =
-          (shortage == Shortage.DISK_SPACE || shortage == Shortage.DISK_RESERVE)
-              && !localShortages.contains(shortage)
+          !localShortages.contains(shortage)
               && 2 * nodeIds.stream().filter(voters::contains).count() < voters.size();
       if (!nodeIds.isEmpty() && !isTolerated) {
         return describeShortage(shortage, nodeIds);
@@ -117,18 +111,8 @@ final class ShortageReports {
               Restriction.HANDLERS,
               "is low on disk space on nodes %s, and runs no handler until space is freed"
                   .formatted(nodeIds));
-      case ROW_INDEX_RESERVE ->
-          new PartitionShortage(
-              Restriction.HANDLERS,
-              "has reached twice limits.row-index on nodes %s, and runs no handler until they have a larger heap or fewer replicas"
-                  .formatted(nodeIds));
       case DISK_SPACE ->
           new PartitionShortage(Restriction.INPUT, "is low on disk space on nodes " + nodeIds);
-      case ROW_INDEX_MEMORY ->
-          new PartitionShortage(
-              Restriction.NEW_KEYS,
-              "has reached limits.row-index on nodes %s, which need a larger heap or fewer keys, and takes no new key"
-                  .formatted(nodeIds));
     };
   }
 

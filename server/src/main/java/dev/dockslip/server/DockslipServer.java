@@ -108,7 +108,6 @@ public final class DockslipServer implements AutoCloseable {
     metrics =
         new NodeMetrics(
             this::isReady, () -> shortageSampler.getShortages().contains(Shortage.DISK_SPACE));
-    metrics.addRowIndex(shortageSampler::getRowIndexBytes, configuration.maxRowIndexBytes());
   }
 
   /**
@@ -264,7 +263,9 @@ public final class DockslipServer implements AutoCloseable {
             LOGGER.warn("A handler ignores interrupts and is still running");
           }
         });
-    shortageSampler.startSampling(startThreadPool("shortages", 1), stateStore::estimateIndexBytes);
+    shortageSampler.startSampling(startThreadPool("shortages", 1));
+    metrics.addRowIndex(
+        stateStore::estimateIndexBytes, configuration.stateSettings().rowIndexBytes());
     DiskUsageSampler diskUsageSampler =
         new DiskUsageSampler(configuration.dataDirectory(), configuration.minFreeDiskBytes());
     diskUsageSampler.startSampling(startThreadPool("disk-usage", 1), eventLoop);

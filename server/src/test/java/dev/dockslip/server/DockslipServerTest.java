@@ -20,6 +20,7 @@ import dev.dockslip.server.Step.Action;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
+import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,7 +157,7 @@ class DockslipServerTest {
   }
 
   @Test
-  void refusesInputWhileTheRowIndexIsFull() throws IOException {
+  void keepsMoreKeysThanTheRowIndexHasHeapFor() throws IOException {
     settings.putAll(Map.of("limits.row-index", "16KiB", "limits.dirty-state", "16KiB"));
     DockslipServer.bootstrap(parseSettings());
 
@@ -163,25 +165,22 @@ class DockslipServerTest {
         DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
       Producer producer = client.openProducer(ProducerSettings.anonymous());
       Step[] steps = {Action.INCREMENT.toStep()};
-      for (int index = 0; index < 1000; index++) {
-        var _ = producer.submit(SCRIPTS, "key" + index, steps);
-      }
-      waitUntilRowIndexIsFull(client);
+      IntStream.range(0, 1000)
+          .mapToObj(index -> producer.submit(SCRIPTS, "key" + index, steps))
+          .toList()
+          .forEach(future -> assertThat(awaitResult(future).isDurable()).isTrue());
+      File segments = parseSettings().dataDirectory().resolve("state/segments").toFile();
+      waitUntil(
+          "the index has a file",
+          () -> segments.list((_, name) -> name.matches("\\d+\\.index")).length > 0);
     }
 
-    // The deletions alone do not fill the default budget, and so start no checkpoint.
-    settings.remove("limits.dirty-state");
-    Application withoutScripts =
-        Application.builder().addKeyType(ScriptedApplication.MAILBOXES, (_, _) -> {}).build();
-    try (DockslipServer _ = DockslipServer.start(parseSettings(), withoutScripts);
+    try (DockslipServer _ = startServer();
         DockslipClient client = DockslipClient.connect(List.of(clientAddress))) {
-      waitUntilRowIndexIsFull(client);
-      awaitResult(client.getAdmin().purgeKeyType(SCRIPTS.name()));
-      Producer producer = client.openProducer(ProducerSettings.anonymous());
-      assertThat(
-              awaitResult(producer.submit(ScriptedApplication.MAILBOXES, "key", "text"))
-                  .isDurable())
-          .isTrue();
+      IntStream.range(0, 1000)
+          .mapToObj(index -> client.getStateReader().readValue(SCRIPTS, "key" + index, COUNT))
+          .toList()
+          .forEach(future -> assertThat(awaitResult(future)).isPresent());
     }
   }
 
@@ -239,15 +238,6 @@ class DockslipServerTest {
     } catch (StackOverflowError _) {
       action.run();
     }
-  }
-
-  private static void waitUntilRowIndexIsFull(DockslipClient client) {
-    waitUntil(
-        "input is refused",
-        () ->
-            awaitResult(client.getAdmin().getPartitionStatus(0))
-                .inputRefusal()
-                .contains("has reached limits.row-index on nodes [1]"));
   }
 
   private ServerConfiguration parseSettings() {

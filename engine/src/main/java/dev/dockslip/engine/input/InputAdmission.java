@@ -220,7 +220,7 @@ public final class InputAdmission {
           });
       row = keys.load(request.keyIds().getFirst());
       partitionQuota.checkCapacity(
-          () -> idempotencyKeys.isRepeat(row, submission), row::isEmpty, request.keyIds());
+          () -> idempotencyKeys.isRepeat(row, submission), request.keyIds());
       event = idempotencyKeys.admitEvent(request.caller(), row, submission);
     } catch (RequestException exception) {
       context.respondAfterCommit(request.caller(), exception.toFailure());
@@ -244,9 +244,7 @@ public final class InputAdmission {
         } else {
           RequestException.validate(() -> checkInputs(batch));
           partitionQuota.checkCapacity(
-              () -> isRepeat(batch, head.caller().session()),
-              () -> loadKeysOfNewInputs(batch, head.caller().session()).anyMatch(KeyRow::isEmpty),
-              head.keyIds());
+              () -> isRepeat(batch, head.caller().session()), head.keyIds());
           checkInboxes(batch, head.caller().session());
         }
         producer = producers.beginBatch(batch, head.caller().session());

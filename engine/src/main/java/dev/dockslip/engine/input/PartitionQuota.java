@@ -5,7 +5,6 @@ import dev.dockslip.engine.journal.BacklogSamples;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.PartitionShortage;
-import dev.dockslip.engine.limit.PartitionShortage.Restriction;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
@@ -52,20 +51,18 @@ public final class PartitionQuota {
 
   /** Throws the refusal that new input for some key would get. */
   void checkCapacity() {
-    checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, samples.listOwners());
+    checkCapacity(/* isRepeat= */ () -> false, samples.listOwners());
   }
 
   /** A repeated input adds nothing to the backlog, but still needs memory and disk space. */
-  void checkCapacity(BooleanSupplier isRepeat, BooleanSupplier addsKey, Collection<KeyId> keyIds) {
+  void checkCapacity(BooleanSupplier isRepeat, Collection<KeyId> keyIds) {
     context.checkUnsentResponses(/* isRead= */ false);
     String condition = describeFullBacklog(keyIds);
     if (condition != null && !isRepeat.getAsBoolean()) {
       throw createRefusal(condition);
     }
     PartitionShortage shortage = context.host().getShortage();
-    if (shortage != null
-        && (shortage.restriction() != Restriction.NEW_KEYS
-            || (addsKey.getAsBoolean() && !isRepeat.getAsBoolean()))) {
+    if (shortage != null) {
       throw createRefusal(shortage.description());
     }
   }
@@ -73,7 +70,7 @@ public final class PartitionQuota {
   /** Refuses messages while no handler runs. Their sender keeps them, and tries again. */
   void checkMessageCapacity() {
     if (areHandlersStopped()) {
-      checkCapacity(/* isRepeat= */ () -> false, /* addsKey= */ () -> true, List.of());
+      checkCapacity(/* isRepeat= */ () -> false, List.of());
     }
   }
 

@@ -77,11 +77,10 @@ final class ConfigurationParser {
             parseNodeSettings(),
             parseLogSettings(),
             new StateStoreSettings(
-                reader.readBytes(
-                    "state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes())),
+                reader.readBytes("state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes()),
+                reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes())),
             ArchiveSettings.parseSettings(reader, baseDirectory),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
-            reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes()),
             reader
                 .readOptional(
                     "node.worker-threads", createIntegerParser(1, MAX_WORKER_THREAD_COUNT))

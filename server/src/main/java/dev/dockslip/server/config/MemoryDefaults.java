@@ -16,7 +16,7 @@ record MemoryDefaults(long heapBytes) {
 
   /** Returns the default of {@code limits.row-index}. */
   long getRowIndexBytes() {
-    return getScalableBytes() / 16 * 3;
+    return getScalableBytes() / 8;
   }
 
   /** Returns the memory for the index of the write-ahead log. */

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param security null for a node without TLS and tokens, which listens on loopback only
  * @param archive null for a node that uploads no backup
  * @param minFreeDiskBytes the free space below which external input is refused
- * @param maxRowIndexBytes the heap for the index of stored rows, at which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  */
 public record ServerConfiguration(
@@ -36,7 +35,6 @@ public record ServerConfiguration(
     StateStoreSettings stateSettings,
     @Nullable ArchiveSettings archive,
     long minFreeDiskBytes,
-    long maxRowIndexBytes,
     int workerThreadCount) {
 
   public ServerConfiguration {

@@ -85,12 +85,12 @@ public final class NodeMetrics implements AutoCloseable {
   public void addRowIndex(LongSupplier usedBytes, long maxBytes) {
     addGauge(
         "row.index.bytes",
-        "The heap that the index of stored keys can need",
+        "The heap that the index of recently written rows can need",
         Tags.empty(),
         usedBytes::getAsLong);
     addGauge(
         "row.index.limit.bytes",
-        "The size of that index at which input is refused",
+        "The size of that index at which it moves to the disk",
         Tags.empty(),
         () -> maxBytes);
   }

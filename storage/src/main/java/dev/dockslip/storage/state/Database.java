@@ -43,6 +43,7 @@ final class Database implements AutoCloseable {
   final RocksDbOptions options;
   final SegmentDirectory segments;
   final CollectionBudget collectionBudget;
+  final RowIndexBudget rowIndexBudget;
   final KeyHasher keyHasher;
 
   /** The seed of {@link #keyHasher}, in hexadecimal. */
@@ -61,6 +62,7 @@ final class Database implements AutoCloseable {
   /** Opens only {@code readOnlyFamily}, for reading, unless that is null. */
   private Database(
       StoreDirectory directory,
+      StateStoreSettings settings,
       RocksDbOptions options,
       long hashSeed,
       @Nullable String readOnlyFamily)
@@ -71,6 +73,7 @@ final class Database implements AutoCloseable {
     keyHasher = new KeyHasher(hashSeed);
     segments = new SegmentDirectory(directory.segments);
     collectionBudget = new CollectionBudget(directory.freeDiskBytes);
+    rowIndexBudget = new RowIndexBudget(settings.rowIndexBytes(), directory.freeDiskBytes);
     manifestMirror = readOnlyFamily == null ? new ManifestMirror(directory) : null;
     String path = directory.database.toString();
     List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
@@ -109,7 +112,7 @@ final class Database implements AutoCloseable {
     RocksDbOptions options =
         new RocksDbOptions(settings, /* createDatabase= */ false, directory.hasFailedIngestion());
     try {
-      return new Database(directory, options, hashSeed, columnFamily);
+      return new Database(directory, settings, options, hashSeed, columnFamily);
     } catch (IOException | RocksDBException e) {
       options.close();
       throw createFailure(directory, "open", e);
@@ -154,7 +157,7 @@ final class Database implements AutoCloseable {
       throws IOException, RocksDBException {
     RocksDbOptions options = new RocksDbOptions(settings, isNew, directory.hasFailedIngestion());
     try {
-      return new Database(directory, options, hashSeed, /* readOnlyFamily= */ null);
+      return new Database(directory, settings, options, hashSeed, /* readOnlyFamily= */ null);
     } catch (RocksDBException e) {
       options.close();
       if (isCorruption(e) || isMissingFile(e)) {

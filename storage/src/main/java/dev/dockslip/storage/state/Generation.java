@@ -85,7 +85,8 @@ final class Generation {
     number = parseNumber(name);
     String[] nameFields = name.split("-", -1);
     hashSeed = nameFields.length > 2 ? nameFields[2] : null;
-    pointRows = new PointRowStore(database.segments, database.keyHasher, database.collectionBudget);
+    pointRows = new PointRowStore(database, number);
+    database.rowIndexBudget.addIndex();
   }
 
   /** Creates an empty generation with one reference. */
@@ -122,11 +123,19 @@ final class Generation {
     return value != null;
   }
 
-  /** Builds the index of the stored point rows. Called once, before any other use of them. */
-  void loadPointRows() {
+  /** Opens the stored point rows, which suffices for a snapshot. Called once, before any use. */
+  void openPointRows() {
     if (hashSeed != null) {
       database.run(
-          "open segments", _ -> pointRows.loadSegments(SegmentManifest.readFrom(this::scan)));
+          "open segments", _ -> pointRows.openSegments(SegmentManifest.readFrom(this::scan)));
+    }
+  }
+
+  /** Like {@link #openPointRows}, but also indexes them, unless they need a migration. */
+  void loadPointRows() {
+    openPointRows();
+    if (!needsMigration()) {
+      database.run("index segments", _ -> pointRows.indexSegments());
     }
   }
 
@@ -150,13 +159,14 @@ final class Generation {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
+      database.rowIndexBudget.removeIndex();
       database.runCleanup(
           "delete replaced rows",
           db -> {
             db.dropColumnFamily(columnFamily);
             columnFamily.close();
             database.updateManifestMirror();
-            pointRows.removeAllSegments();
+            pointRows.deleteFiles();
           });
     }
   }
@@ -167,8 +177,8 @@ final class Generation {
         db -> RowKeys.isPointKey(key) ? pointRows.get(key) : db.get(columnFamily, key));
   }
 
-  int getPointRowCount() {
-    return pointRows.getRowCount();
+  long estimateIndexBytes() {
+    return pointRows.estimateIndexBytes();
   }
 
   List<byte[]> listPointKeys(long position, int minCount) {
@@ -314,7 +324,7 @@ final class Generation {
     storeChanges(db, newCheckpoint, changes);
     hasUnfinishedCheckpoint = false;
     database.updateManifestMirror();
-    pointRows.removeEmptySegments();
+    pointRows.finishCommit();
     deleteObsoleteFiles(db);
   }
 

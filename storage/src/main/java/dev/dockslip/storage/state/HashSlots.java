@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
@@ -115,6 +116,20 @@ final class HashSlots {
     }
   }
 
+  /** Returns the used slots in the order of their positions. */
+  long[] copySortedSlots() {
+    long[] sorted = new long[size];
+    int count = 0;
+    for (long slot : slots) {
+      if (slot != NOT_FOUND) {
+        sorted[count++] = convertHash(slot) ^ Long.MIN_VALUE;
+      }
+    }
+    Arrays.sort(sorted);
+    Arrays.setAll(sorted, index -> convertHash(sorted[index] ^ Long.MIN_VALUE));
+    return sorted;
+  }
+
   /**
    * Returns, unsorted, the slots with the lowest positions from {@code firstPosition} on: at least
    * {@code minCount} if there are as many, and with each slot all later ones of its stripe.
@@ -141,6 +156,11 @@ final class HashSlots {
       }
     }
     return found.build().toArray();
+  }
+
+  /** Converts a slot's hash to its position, or back. */
+  private static long convertHash(long slot) {
+    return createSlot((int) getPosition(getHash(slot)), getReference(slot));
   }
 
   private void resize(int slotCount) {

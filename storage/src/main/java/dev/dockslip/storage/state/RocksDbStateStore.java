@@ -23,9 +23,6 @@ public final class RocksDbStateStore implements StateStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStateStore.class);
   private static final int MIGRATION_CHUNK_BYTES = 1 << 20;
 
-  /** A slot of 8 bytes in a table that has just doubled, and offsets of 4 for 1.5 rows. */
-  private static final long INDEX_BYTES_PER_ROW = 32;
-
   private final Database database;
 
   /** Holds one reference to each generation. */
@@ -82,13 +79,9 @@ public final class RocksDbStateStore implements StateStore {
     }
   }
 
-  /**
-   * Returns the heap that the indexes of all point rows need at their lowest load. Their actual
-   * size would give no warning, because the tables of all partitions double at about the same time.
-   */
-  public synchronized long estimateIndexBytes() {
-    return INDEX_BYTES_PER_ROW
-        * currentGenerations.values().stream().mapToLong(Generation::getPointRowCount).sum();
+  /** Returns the heap that the indexes of the point rows can need. Does not block. */
+  public long estimateIndexBytes() {
+    return currentGenerations.values().stream().mapToLong(Generation::estimateIndexBytes).sum();
   }
 
   /**

@@ -1,14 +1,13 @@
 package dev.dockslip.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.AsynchronousFileChannel;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The file does not say which rows are live; checkpoints do. It is deleted with the segment's
  * last reference. Methods throw {@link UncheckedIOException} and {@link CorruptSegmentException}.
  */
-@SuppressWarnings("ByteBufferBackingArray") // readBytes allocates every buffer.
+@SuppressWarnings("ByteBufferBackingArray") // ImmutableFile allocates every buffer.
 final class RowSegment {
   static final int ORDINAL_BITS = 17;
   static final int MAX_ROW_COUNT = 1 << ORDINAL_BITS;
@@ -39,61 +38,88 @@ final class RowSegment {
   /** The least that a {@link Cursor} reads at once. */
   private static final int READ_AHEAD_BYTES = 128 << 10;
 
-  /** Bytes that cannot be read so many times are lost, and need the same repair as damaged ones. */
-  private static final int MAX_READ_ATTEMPT_COUNT = 3;
-
-  /** A segment that has just been opened, and the key hashes of its rows. */
-  record Opened(RowSegment segment, int[] hashes) {}
+  /** The key hashes of the rows. Row {@code n} lies between the offsets {@code n} and the next. */
+  record Footer(int[] hashes, int[] offsets) {}
 
   final long number;
 
   private final SegmentDirectory directory;
-  private final AsynchronousFileChannel channel;
+  private final ImmutableFile file;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
-
-  /** Row {@code n} lies between the offsets {@code n} and {@code n + 1}. */
-  private int[] offsets = {0};
+  private final int rowCount;
+  private final long totalRowBytes;
+  private final int footerChecksum;
 
   /** That of the {@link RowCompressor}. */
-  private byte[] dictionary = {};
+  private final byte[] dictionary;
 
-  private RowSegment(SegmentDirectory directory, long number) throws IOException {
+  /**
+   * Opens a segment with one reference, and reads nothing per row. Before any row is read, {@link
+   * #readFooter} or a known {@link #computeFingerprint} must verify what this has read.
+   */
+  RowSegment(SegmentDirectory directory, long number) {
     this.directory = directory;
     this.number = number;
-    channel = directory.openFile(number);
-  }
-
-  /** Opens a segment with one reference, and reads only its footer. */
-  static Opened open(SegmentDirectory directory, long number) {
-    try {
-      RowSegment segment = new RowSegment(directory, number);
-      return new Opened(segment, segment.readFooter());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  static int computeChecksum(byte[] bytes, int startOffset, int endOffset) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, startOffset, endOffset - startOffset);
-    return (int) checksum.getValue();
+    file = directory.openFile(directory.getPath(number));
+    long trailerOffset = file.getSize() - TRAILER_BYTES;
+    ByteBuffer trailer = file.readBytes(trailerOffset, TRAILER_BYTES);
+    int dictionaryBytes = trailer.getInt();
+    rowCount = trailer.getInt();
+    footerChecksum = trailer.getInt();
+    file.checkIntact(
+        rowCount > 0
+            && rowCount <= MAX_ROW_COUNT
+            && dictionaryBytes > 0
+            && dictionaryBytes <= RowCompressor.MAX_DICTIONARY_BYTES,
+        "has an invalid footer length");
+    dictionary = file.readBytes(trailerOffset - dictionaryBytes, dictionaryBytes).array();
+    totalRowBytes = trailerOffset - dictionaryBytes - (long) rowCount * FOOTER_BYTES_PER_ROW;
   }
 
   int getRowCount() {
-    return offsets.length - 1;
+    return rowCount;
   }
 
-  int getTotalRowBytes() {
-    return offsets[getRowCount()];
+  long getTotalRowBytes() {
+    return totalRowBytes;
   }
 
-  int getRowBytes(int ordinal) {
-    return offsets[ordinal + 1] - offsets[ordinal];
+  /** Returns a number that identifies the footer, and all that the constructor has read. */
+  long computeFingerprint() {
+    byte[] summary =
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + dictionary.length)
+            .putLong(totalRowBytes)
+            .putInt(rowCount)
+            .put(dictionary)
+            .array();
+    return (long) footerChecksum << Integer.SIZE
+        | Integer.toUnsignedLong(ImmutableFile.computeChecksum(summary, 0, summary.length));
+  }
+
+  Footer readFooter() {
+    int listBytes = rowCount * FOOTER_BYTES_PER_ROW;
+    ByteBuffer bytes =
+        file.readCheckedBytes(
+            totalRowBytes,
+            listBytes + dictionary.length + TRAILER_BYTES,
+            "has a footer that does not match its checksum");
+    file.checkIntact(
+        Arrays.equals(
+            bytes.array(),
+            listBytes,
+            listBytes + dictionary.length,
+            dictionary,
+            0,
+            dictionary.length),
+        "has a dictionary that differs between two reads");
+    Footer footer = new Footer(new int[rowCount], new int[rowCount + 1]);
+    bytes.asIntBuffer().get(footer.hashes).get(footer.offsets, 1, rowCount);
+    return footer;
   }
 
   /** Reads a row with one system call. */
-  PointRow readRow(int ordinal, KeyHasher hasher) {
-    return decodeRow(ordinal, readBytes(offsets[ordinal], getRowBytes(ordinal)), 0, hasher);
+  PointRow readRow(int offset, int rowBytes, int hash) {
+    return decodeRow(file.readBytes(offset, rowBytes), 0, rowBytes, hash);
   }
 
   void retain() {
@@ -115,38 +141,11 @@ final class RowSegment {
     }
   }
 
-  private int[] readFooter() throws IOException {
-    long trailerOffset = channel.size() - TRAILER_BYTES;
-    ByteBuffer trailer = readBytes(trailerOffset, TRAILER_BYTES);
-    int dictionaryBytes = trailer.getInt();
-    int rowCount = trailer.getInt();
-    checkIntact(
-        rowCount > 0
-            && rowCount <= MAX_ROW_COUNT
-            && dictionaryBytes > 0
-            && dictionaryBytes <= RowCompressor.MAX_DICTIONARY_BYTES,
-        "has an invalid footer length");
-    int listBytes = rowCount * FOOTER_BYTES_PER_ROW;
-    ByteBuffer footer =
-        readBytes(
-            trailerOffset - dictionaryBytes - listBytes,
-            listBytes + dictionaryBytes + TRAILER_BYTES);
-    int checksumOffset = footer.limit() - Integer.BYTES;
-    checkIntact(
-        footer.getInt(checksumOffset) == computeChecksum(footer.array(), 0, checksumOffset),
-        "has a footer that does not match its checksum");
-    int[] hashes = new int[rowCount];
-    offsets = new int[rowCount + 1];
-    footer.asIntBuffer().get(hashes).get(offsets, 1, rowCount);
-    dictionary = Arrays.copyOfRange(footer.array(), listBytes, listBytes + dictionaryBytes);
-    return hashes;
-  }
-
-  private PointRow decodeRow(int ordinal, ByteBuffer buffer, int offset, KeyHasher hasher) {
+  private PointRow decodeRow(ByteBuffer buffer, int offset, int rowBytes, int hash) {
     byte[] bytes = buffer.array();
-    int endOffset = offset + getRowBytes(ordinal);
-    checkIntact(
-        buffer.getInt(offset) == computeChecksum(bytes, offset + Integer.BYTES, endOffset),
+    file.checkIntact(
+        buffer.getInt(offset)
+            == ImmutableFile.computeChecksum(bytes, offset + Integer.BYTES, offset + rowBytes),
         "has a row that does not match its checksum");
 
     int keyLength = buffer.getInt(offset + Integer.BYTES);
@@ -154,52 +153,30 @@ final class RowSegment {
     byte[] row =
         RowCompressor.decompress(
             dictionary, bytes, offset + ROW_HEADER_BYTES, keyLength + valueLength);
-    return new PointRow(
-        hasher.hashKey(row, 0, keyLength), row, 0, keyLength, valueLength, /* isStored= */ true);
-  }
-
-  private ByteBuffer readBytes(long offset, int length) {
-    checkIntact(offset >= 0, "is truncated");
-    ByteBuffer buffer = ByteBuffer.allocate(length);
-    int failureCount = 0;
-    while (buffer.hasRemaining()) {
-      Future<Integer> read = channel.read(buffer, offset + buffer.position());
-      if (read.state() != Future.State.FAILED) {
-        checkIntact(read.resultNow() >= 0, "is truncated");
-      } else if (++failureCount == MAX_READ_ATTEMPT_COUNT) {
-        throw new CorruptSegmentException(
-            directory.getPath(number), "cannot be read: " + read.exceptionNow());
-      }
-    }
-    return buffer.flip();
-  }
-
-  private void checkIntact(boolean isIntact, String problem) {
-    if (!isIntact) {
-      throw new CorruptSegmentException(directory.getPath(number), problem);
-    }
+    return new PointRow(hash, row, 0, keyLength, valueLength, /* isStored= */ true);
   }
 
   /** Reads some of the rows in ordinal order, with few system calls. */
   final class Cursor {
     private final BitSet ordinals;
-    private final KeyHasher hasher;
+    private @Nullable Footer footer;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private int windowOffset;
     private int ordinal = -1;
+    private int rowBytes;
 
-    Cursor(BitSet ordinals, KeyHasher hasher) {
+    Cursor(BitSet ordinals) {
       this.ordinals = (BitSet) ordinals.clone();
-      this.hasher = hasher;
     }
 
     RowSegment getSegment() {
       return RowSegment.this;
     }
 
-    /** Returns the ordinal of the last row read. */
-    int getOrdinal() {
-      return ordinal;
+    /** Returns the location of the last row read, given the {@code usage} of this segment. */
+    RowLocation getLocation(SegmentUsage usage) {
+      int hash = requireNonNull(footer).hashes[ordinal];
+      return new RowLocation(hash, usage, ordinal, footer.offsets[ordinal], rowBytes);
     }
 
     /** Returns the next row, or null after the last one. */
@@ -208,16 +185,19 @@ final class RowSegment {
       if (next < 0) {
         return null;
       }
-      ordinal = next;
-      if (offsets[ordinal + 1] > windowOffset + window.limit()) {
-        windowOffset = offsets[ordinal];
-        window =
-            readBytes(
-                windowOffset,
-                Math.clamp(
-                    READ_AHEAD_BYTES, getRowBytes(ordinal), getTotalRowBytes() - windowOffset));
+      if (footer == null) {
+        footer = readFooter();
       }
-      return decodeRow(ordinal, window, offsets[ordinal] - windowOffset, hasher);
+      ordinal = next;
+      int offset = footer.offsets[ordinal];
+      rowBytes = footer.offsets[ordinal + 1] - offset;
+      if (offset + rowBytes > windowOffset + window.limit()) {
+        windowOffset = offset;
+        window =
+            file.readBytes(
+                offset, Math.clamp(READ_AHEAD_BYTES, rowBytes, footer.offsets[rowCount] - offset));
+      }
+      return decodeRow(window, offset - windowOffset, rowBytes, footer.hashes[ordinal]);
     }
   }
 }

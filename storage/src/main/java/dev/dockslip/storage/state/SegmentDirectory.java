@@ -4,9 +4,11 @@ import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,9 +21,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The files of all partitions' {@link RowSegment}s, each named by its number. Thread-safe. */
+/** The files of all partitions' {@link RowSegment}s and {@link RowIndexFile}s. Thread-safe. */
 final class SegmentDirectory implements AutoCloseable {
   private static final String SUFFIX = ".rows";
+  private static final String INDEX_SUFFIX = ".index";
 
   /**
    * Makes an asynchronous channel read on the calling thread. Unlike a {@code FileChannel}, it is
@@ -37,7 +40,7 @@ final class SegmentDirectory implements AutoCloseable {
 
   private final Path directory;
   private final AtomicLong lastNumber;
-  private final Map<Long, AsynchronousFileChannel> openChannels = new ConcurrentHashMap<>();
+  private final Map<Path, AsynchronousFileChannel> openChannels = new ConcurrentHashMap<>();
 
   SegmentDirectory(Path directory) throws IOException {
     this.directory = directory;
@@ -53,28 +56,45 @@ final class SegmentDirectory implements AutoCloseable {
     return directory.resolve(number + SUFFIX);
   }
 
-  AsynchronousFileChannel openFile(long number) throws IOException {
-    Path path = getPath(number);
+  Path getIndexPath(long generationNumber) {
+    return directory.resolve(generationNumber + INDEX_SUFFIX);
+  }
+
+  /** Opens {@code path}, and closes the file that it named before, if that is open. */
+  ImmutableFile openFile(Path path) {
     if (Files.notExists(path)) {
       throw new CorruptSegmentException(path, "is missing");
     }
-    AsynchronousFileChannel channel =
-        AsynchronousFileChannel.open(path, Set.of(StandardOpenOption.READ), CALLING_THREAD);
-    openChannels.put(number, channel);
-    return channel;
+    try {
+      AsynchronousFileChannel channel =
+          AsynchronousFileChannel.open(path, Set.of(StandardOpenOption.READ), CALLING_THREAD);
+      try (var _ = openChannels.put(path, channel)) {
+        return new ImmutableFile(path, channel);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void deleteFile(long number) throws IOException {
-    try (var _ = openChannels.remove(number)) {
-      Files.deleteIfExists(getPath(number));
+    deleteFile(getPath(number));
+  }
+
+  void deleteFile(Path path) throws IOException {
+    try (var _ = openChannels.remove(path)) {
+      Files.deleteIfExists(path);
     }
   }
 
   /** Deletes what a crash has left of checkpoints and snapshots, once all partitions are open. */
   void deleteUnopenedFiles() throws IOException {
-    for (long number : listNumbers()) {
-      if (!openChannels.containsKey(number)) {
-        deleteFile(number);
+    List<Path> paths = new ArrayList<>(listNumbers().stream().map(this::getPath).toList());
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + INDEX_SUFFIX)) {
+      files.forEach(paths::add);
+    }
+    for (Path path : paths) {
+      if (!openChannels.containsKey(path)) {
+        deleteFile(path);
       }
     }
   }

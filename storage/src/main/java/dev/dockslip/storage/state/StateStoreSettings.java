@@ -4,12 +4,13 @@ package dev.dockslip.storage.state;
  * The resources of a {@link RocksDbStateStore}, shared by all its partitions.
  *
  * @param blockCacheBytes the bound on cached data blocks, outside the heap
+ * @param rowIndexBytes the heap for the index of the newest point rows; the rest is on disk
  */
-public record StateStoreSettings(long blockCacheBytes) {
+public record StateStoreSettings(long blockCacheBytes, long rowIndexBytes) {
   private static final long MIN_BLOCK_CACHE_BYTES = 1L << 20;
 
-  /** A block cache of 256 MiB. */
-  public static final StateStoreSettings DEFAULT = new StateStoreSettings(256L << 20);
+  /** A block cache and a row index of 256 MiB each. */
+  public static final StateStoreSettings DEFAULT = new StateStoreSettings(256L << 20, 256L << 20);
 
   public StateStoreSettings {
     if (blockCacheBytes < MIN_BLOCK_CACHE_BYTES) {

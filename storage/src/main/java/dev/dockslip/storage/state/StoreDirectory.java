@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * CORRUPT   present if the running store has found corruption, which it describes
  * MIRROR    a copy of the database's manifest; see {@link ManifestMirror}
  * rocksdb/  the database
- * segments/ the point rows
+ * segments/ the point rows, and the files of their indexes
  * view/     present during a repair of the manifest; see {@link StoreView}
  * scratch/  table files being written and the extracted native library; emptied on opening.
  *           INGESTION_FAILED there means that the manifest may name files that were never added

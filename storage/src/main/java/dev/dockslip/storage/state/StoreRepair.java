@@ -193,7 +193,7 @@ public final class StoreRepair {
   private static Generation loadGeneration(Database database) {
     Generation generation = Generation.open(database, database.initialColumnFamilies.getFirst());
     if (generation.loadCheckpoint()) {
-      generation.loadPointRows();
+      generation.openPointRows();
     }
     return generation;
   }

@@ -300,7 +300,7 @@ final class DiskSpaceTest {
   private Database openDatabase() {
     return Database.open(
         new StoreDirectory(directory, this::sampleFreeBytes),
-        new StateStoreSettings(1 << 20),
+        new StateStoreSettings(1 << 20, /* rowIndexBytes= */ 1 << 30),
         /* hashSeed= */ 0);
   }
 }

@@ -28,10 +28,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(longs = {1, 1L << 30})
 final class PointRowStoreTest {
+  @Parameter long rowIndexBytes;
   @TempDir Path directory;
 
   private StateStore store;
@@ -39,7 +44,9 @@ final class PointRowStoreTest {
 
   @BeforeEach
   void openStore() {
-    store = RocksDbStateStore.open(directory, StateStoreSettings.DEFAULT, /* hashSeed= */ 0);
+    store =
+        RocksDbStateStore.open(
+            directory, new StateStoreSettings(1 << 20, rowIndexBytes), /* hashSeed= */ 0);
     partition = store.openPartition(0);
   }
 
@@ -288,6 +295,11 @@ final class PointRowStoreTest {
             () -> {
               reopenStore();
               getValue(partition, POINT + "a");
+              if (rowIndexBytes < RowIndex.HEAP_BYTES_PER_RESIDENT_ROW) {
+                // A start does not read the footer of a segment that the index's file covers.
+                partition.writeCheckpoint(
+                    new Checkpoint(2, 1), new RowCache(partition).freezeChanges());
+              }
             })
         .isInstanceOf(CorruptStateStoreException.class);
     Files.delete(directory.resolve("CORRUPT"));
@@ -317,7 +329,7 @@ final class PointRowStoreTest {
 
   private List<Path> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory.resolve("segments"))) {
-      return files.toList();
+      return files.filter(file -> file.toString().endsWith(".rows")).toList();
     }
   }
 }

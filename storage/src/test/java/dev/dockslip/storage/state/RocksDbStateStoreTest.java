@@ -45,7 +45,8 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
 
   @Override
   StateStore openStore() {
-    return RocksDbStateStore.open(directory, new StateStoreSettings(1 << 20), /* hashSeed= */ 0);
+    return RocksDbStateStore.open(
+        directory, new StateStoreSettings(1 << 20, /* rowIndexBytes= */ 1), /* hashSeed= */ 0);
   }
 
   @ParameterizedTest
@@ -207,13 +208,16 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     store.close();
     long segmentNumber =
         Long.parseLong(
-            findFiles("segments/*").getFirst().getFileName().toString().replaceAll("\\D", ""));
+            findFiles("segments/*.rows").getFirst().getFileName().toString().replaceAll("\\D", ""));
     try (Database database = openDatabase()) {
-      RowSegment segment = RowSegment.open(database.segments, segmentNumber).segment();
+      RowSegment segment = new RowSegment(database.segments, segmentNumber);
       database.segments.close();
 
       assertThatThrownBy(
-              () -> database.call("read a row", db -> segment.readRow(0, database.keyHasher)))
+              () ->
+                  database.call(
+                      "read a row",
+                      db -> segment.readRow(0, RowSegment.ROW_HEADER_BYTES, /* hash= */ 1)))
           .isInstanceOf(CorruptStateStoreException.class);
     }
   }

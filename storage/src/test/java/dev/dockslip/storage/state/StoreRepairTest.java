@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreRepairTest {
-  private static final StateStoreSettings SETTINGS = new StateStoreSettings(1 << 20);
+  private static final StateStoreSettings SETTINGS =
+      new StateStoreSettings(1 << 20, /* rowIndexBytes= */ 1);
   private static final byte[] POINT_KEY = {RowCache.POINT_ROW_TAG, 1};
   private static final byte[] ORDERED_KEY = "ordered".getBytes(UTF_8);
   private static final byte[] VALUE = "value".getBytes(UTF_8);

@@ -9,7 +9,6 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -141,23 +140,6 @@ class BackpressureTest extends SimulatedScenario {
         .assertRefused(SINGLE_EVENT, ErrorCode.OVERLOADED, "low on disk space on nodes [2, 3]");
 
     followers.getFirst().setDiskSpaceLow(false);
-    processEvent("key", "second");
-    assertEmits("key", "first", "second");
-  }
-
-  @Test
-  void inputIsRefusedWhileTheRowIndexOfAnyReplicaIsFull() {
-    startCluster();
-    processEvent("key", "first");
-    SimulatedNode follower = findFollowers().getLast();
-    follower.setShortage(Shortage.ROW_INDEX_MEMORY, true);
-    runFor(Duration.ofSeconds(1));
-    connectToLeader()
-        .assertRefused(
-            SINGLE_EVENT, ErrorCode.OVERLOADED, "has reached limits.row-index on nodes [3]");
-    assertThat(readCount("key")).isEqualTo(1);
-
-    follower.setShortage(Shortage.ROW_INDEX_MEMORY, false);
     processEvent("key", "second");
     assertEmits("key", "first", "second");
   }

@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A node at a disk or memory limit stops growing, and still accepts the remedy. */
 class ResourceLimitTest extends SimulatedScenario {
@@ -46,35 +45,7 @@ class ResourceLimitTest extends SimulatedScenario {
   }
 
   @Test
-  void keysCanBeDeletedWhileTheRowIndexIsFull() {
-    eventHandler =
-        (context, event) -> {
-          countAndEmit(context, event);
-          if (event.equals("delete")) {
-            context.deleteKey();
-          }
-        };
-    startCluster();
-    processEvents(List.of("batch", "single"), "create");
-    findFollowers().getLast().setShortage(Shortage.ROW_INDEX_MEMORY, true);
-    runFor(Duration.ofSeconds(1));
-
-    processEvent("batch", "delete");
-    for (int attempt = 0; attempt < 2; attempt++) {
-      awaitResult(
-          client.submitEvent(
-              Submission.of(ITEMS, "single", "delete"), "id", Duration.ofSeconds(5)));
-    }
-    var delayed = submitEvent("batch", "create");
-
-    assertEmitsOfEach(List.of("batch", "single"), "create", "delete");
-    assertThat(delayed).isNotDone();
-    connectToLeader().assertRefused(NEW_KEY_EVENT, ErrorCode.OVERLOADED, "limits.row-index");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"DISK_RESERVE", "ROW_INDEX_RESERVE"})
-  void timersAndMessagesStopAtTheReserveAndResumeWithoutLoss(Shortage shortage) {
+  void timersAndMessagesStopAtTheReserveAndResumeWithoutLoss() {
     partitionCount = 3;
     List<String> keys = createNames("key", 12);
     eventHandler =
@@ -100,7 +71,7 @@ class ResourceLimitTest extends SimulatedScenario {
 
     // The leader of partition 0 learns of the shortage only from reports.
     List<SimulatedNode> affectedNodes = findFollowers();
-    affectedNodes.forEach(node -> node.setShortage(shortage, true));
+    affectedNodes.forEach(node -> node.setShortage(Shortage.DISK_RESERVE, true));
     runFor(Duration.ofSeconds(2));
     List<List<String>> emits = keys.stream().map(consumer::getEmits).map(List::copyOf).toList();
     runFor(Duration.ofSeconds(20));
@@ -110,7 +81,7 @@ class ResourceLimitTest extends SimulatedScenario {
     awaitResult(client.getAdmin().pauseKey("item", "other"));
     assertThat(readKey("other").paused()).isTrue();
 
-    affectedNodes.forEach(node -> node.setShortage(shortage, false));
+    affectedNodes.forEach(node -> node.setShortage(Shortage.DISK_RESERVE, false));
     assertEmitsOfEach(keys, createNames("", 20).toArray(String[]::new));
   }
 
