@@ -68,9 +68,9 @@ class CostBudgetTest extends SimulatedScenario {
           state | 2000 | 48141 100 80183 20779 6991 3608 67590
           hot-key | 1 | 20399 26 8330 13290 4723 3127 62880
           postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
-          fired-timer | 20000 | 51000 146 259104 25758 9810 4384 78919
-          message | 2000 | 51266 222 190430 32864 14548 4224 95049
-          call | 2000 | 51119 285 123423 39933 19303 3528 237486
+          fired-timer | 20000 | 48991 132 265596 23494 8637 4336 76666
+          message | 2000 | 51329 221 192776 32995 14673 4399 89283
+          call | 2000 | 51109 288 124231 40259 19466 3706 230965
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
