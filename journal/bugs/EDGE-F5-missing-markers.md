@@ -40,3 +40,10 @@ one had all brokers as bootstrap servers.
 
 **Test.** `TransactionMarkersTest`, with a stub as the former leader, and
 `StaleBrokerTest.sinkReadsCursorFromLeaderWhileBootstrapServerStaysStale`.
+
+## The fault test met the same defect
+
+`KafkaFaultTest` kills its single broker under load, and failed once with the sink's stop. The broker's log showed the recovered coordinator
+sending markers before its own listener was open. That stop is the documented behavior, so the test was wrong to exclude it. It now pauses the connector
+until no transaction is decided and unfinished, kills the broker, and resumes the connector during the outage. Open transactions and unanswered requests
+still meet the kill.

@@ -72,6 +72,8 @@ final class InputReporter {
   private final Map<Integer, PartitionState> statesByPartition = new LinkedHashMap<>();
   private final Set<ProducerSession> producers = new LinkedHashSet<>();
 
+  private volatile boolean hasSource;
+
   /** 0 until the client registers. */
   private long clientId;
 
@@ -98,9 +100,20 @@ final class InputReporter {
     }
   }
 
-  /** Makes one attempt to unregister. A partition that misses it forgets a silent client later. */
+  /**
+   * Records that a producer reads a source, whose events keep arriving after {@link #close}.
+   * Thread-safe.
+   */
+  void recordSource() {
+    hasSource = true;
+  }
+
+  /**
+   * Makes one attempt to unregister, unless the client reads a source. Otherwise a partition
+   * forgets the silent client later.
+   */
   void close() {
-    if (clientId != 0) {
+    if (clientId != 0 && !hasSource) {
       statesByPartition.forEach(
           (partition, state) ->
               state.sendRequest(

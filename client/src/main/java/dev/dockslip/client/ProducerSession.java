@@ -205,6 +205,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   /** See {@link Producer#setSourceTime}. Thread-safe. */
   void setSourceTime(long timeMillis) {
+    router.getInputReporter().recordSource();
     sourceTimes.setTime(buffer.getLastPosition(), timeMillis);
   }
 

@@ -52,6 +52,11 @@ final class SourcePartition {
   private CompletableFuture<Void> positionUpdate = CompletableFuture.completedFuture(null);
 
   private CompletableFuture<Void> fenceCheck = CompletableFuture.completedFuture(null);
+
+  /** The outcomes of the records below {@link #comparedEndOffset} that were submitted again. */
+  private CompletableFuture<Void> comparisons = CompletableFuture.completedFuture(null);
+
+  private long comparedEndOffset;
   private long storedOffset;
   private long nextOffset;
   private long startOffset;
@@ -198,6 +203,7 @@ final class SourcePartition {
 
   private void submitRecord(ConsumerRecord<byte[], byte[]> record) throws InterruptedException {
     long offset = record.offset();
+    awaitComparisons(offset);
     lastTimestampMillis = Math.max(0, record.timestamp());
     if (record.leaderEpoch().isPresent()) {
       int epoch = record.leaderEpoch().get();
@@ -220,11 +226,24 @@ final class SourcePartition {
       skipTo(offset + 1);
       return;
     }
-    var _ =
+    CompletableFuture<Void> handling =
         producer
             .submit(submission.withPosition(offset + 1))
             .thenAccept(outcome -> handleOutcome(offset, outcome));
+    long rereadEndOffset = offset < resumeOffset ? resumeOffset : submittedEndOffset;
+    if (offset < rereadEndOffset) {
+      comparisons = CompletableFuture.allOf(comparisons, handling);
+      comparedEndOffset = rereadEndOffset;
+    }
     nextOffset = offset + 1;
+  }
+
+  /** Keeps a new record from being applied before a conflict at an earlier offset is known. */
+  private void awaitComparisons(long offset) {
+    if (offset >= comparedEndOffset) {
+      comparisons.join();
+      checkNoConflict();
+    }
   }
 
   /** Passes the offsets before {@code next}, which follows the records of a poll. */

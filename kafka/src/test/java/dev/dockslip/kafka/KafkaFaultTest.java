@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.AdminClient;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -82,7 +85,7 @@ class KafkaFaultTest {
     checkUpdatesUpTo(roundCount.get() + 10);
     leader.start();
 
-    fixture.broker.restart();
+    restartBroker();
     checkUpdatesUpTo(roundCount.get() + 10);
 
     ChildProcess superseded = connectors.getLast();
@@ -107,6 +110,26 @@ class KafkaFaultTest {
                 assertThat(count)
                     .isEqualTo(roundCount.get())
                     .isEqualTo(fixture.readEventCount(key)));
+  }
+
+  /**
+   * Kills the broker at any point of a transaction except between its decision and its markers.
+   * Kafka can lose those markers, and the sink then stops, as {@link TransactionWriterTest} checks.
+   */
+  private void restartBroker() throws InterruptedException {
+    connectors.getLast().pause();
+    try (AdminClient admin = fixture.broker.getClients().createAdmin()) {
+      var decided =
+          new ListTransactionsOptions()
+              .filterStates(
+                  List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
+      while (!KafkaRequests.awaitResult(admin.listTransactions(decided).all()).isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
+    fixture.broker.close();
+    connectors.getLast().resume();
+    fixture.broker.restart();
   }
 
   private void startConnector() throws IOException {

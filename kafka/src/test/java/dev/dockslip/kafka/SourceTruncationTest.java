@@ -1,6 +1,7 @@
 package dev.dockslip.kafka;
 
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
@@ -193,6 +194,23 @@ class SourceTruncationTest {
     try (Producer producer = fixture.client.openProducer(ProducerSettings.named(producerName))) {
       producer.advancePosition(position).join();
     }
+  }
+
+  @Test
+  void appliesNoRecordThatFollowsAReplacedOffset() throws InterruptedException {
+    String topic = "passed-offsets";
+    fixture.broker.createTopic(topic, 1);
+    KafkaFixture.sendPings(fixture.broker, topic, 0, 1);
+    expectEventCount(topic, 1);
+    // A source that has passed aborted records at the offsets 1 and 2 leaves this position.
+    Producer producer =
+        fixture.client.openProducer(ProducerSettings.named("kafka/" + topic + "/" + topic + "/0"));
+    producer.advancePosition(3, producer.findToken().orElseThrow()).join();
+    KafkaFixture.sendPings(fixture.broker, topic, 0, 4);
+
+    expectTruncation(topic);
+
+    assertThat(fixture.readEventCount(topic)).isEqualTo(1);
   }
 
   private void sendAbortedPing(String topic) throws InterruptedException {

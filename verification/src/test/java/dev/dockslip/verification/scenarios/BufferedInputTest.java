@@ -335,6 +335,20 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void closedClientOfASourceLeavesFiringsIncomplete() {
+    armTimers();
+    DockslipClient otherClient = connectClient(new SimulatedClient(cluster, "other"));
+    awaitResult(otherClient.openProducerAsync(ProducerSettings.named("source"))).clearSourceTime();
+
+    otherClient.close();
+    runFor(nodeSettings.timerGracePeriod());
+    setTimers("idle");
+    runUntilDueTime(MAX_IDLE_LATENESS);
+
+    assertThat(firingsByKey.get("idle").hasCompleteInputs()).isFalse();
+  }
+
+  @Test
   void clientThatHasCrashedDelaysTimersOnceAndIsThenForgotten() {
     armTimers();
     SimulatedClient process = new SimulatedClient(cluster, "other");

@@ -1,0 +1,13 @@
+# SOURCE-F1, SOURCE-F2: a source's stop, and its first new record
+
+**Found by** the independent tester, on real nodes and a real broker.
+
+**SOURCE-F1.** After SIGTERM of the connector, 21 of 200 timers fired as complete while the topic had unread records of up to 9 s.
+Closing a client unregistered it, which is true only for a client whose input ends with it. A client that has declared a source time
+now stays registered, so a stop counts like a crash: one wait of 3 s, and incomplete firings for a minute.
+Test: `BufferedInputTest.closedClientOfASourceLeavesFiringsIncomplete`.
+
+**SOURCE-F2.** Kafka was restored below aborted offsets that the source had passed. The restarted source applied 29 later records before the
+conflict at those offsets stopped it. It now waits for the comparisons before it submits the first record at or above the resume position, and
+again at the highest submitted position. Between those two, a record that one partition lacks can still be applied before another reports a conflict.
+Test: `SourceTruncationTest.appliesNoRecordThatFollowsAReplacedOffset`.
