@@ -1,6 +1,7 @@
 package dev.dockslip.benchmarks.load;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Follows the counters of a phase from the end of its warm-up. */
 final class Meter {
@@ -49,6 +50,9 @@ final class Meter {
         eventsPerSecond,
         phase.commitMicrosByWindow.stream().map(Latencies::copyOf).toList(),
         Latencies.copyOf(phase.callFreeCommitMicros),
+        IntStream.range(0, phase.callFreeMaxMicrosBySecond.length())
+            .mapToObj(phase.callFreeMaxMicrosBySecond::get)
+            .toList(),
         Latencies.copyOf(phase.emitMicros),
         Latencies.copyOf(phase.sendDelayMicros),
         Latencies.copyOf(phase.timerLatenessMicros),

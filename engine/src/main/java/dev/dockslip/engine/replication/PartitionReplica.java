@@ -128,6 +128,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     boolean isLagging =
         (commitQueue.isLagging() && !isReplacingDeadVoter())
             || leaderChoice.avoidsLeadership(listener);
+    if (archiveCheck.isSuperseded()) {
+      raft.stepDown();
+    }
     raft.tick(now, isDiskStalled ? Health.STALLED : isLagging ? Health.LAGGING : Health.HEALTHY);
     if (raft.isLeader() && !isSettled()) {
       raft.reconfigure(target, partition.generation());
@@ -232,6 +235,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   void onMessagesDelayed(int senderId, boolean postponesElection) {
     raft.onMessagesDelayed(host.loop.getNanoTime(), senderId, postponesElection);
+  }
+
+  void onPeerDown(int peerId) {
+    raft.onPeerDown(host.loop.getNanoTime(), peerId, leaderChoice.isFirstSuccessorOf(peerId));
+    scheduleFlush();
   }
 
   void onDurable(long now, long position) {
