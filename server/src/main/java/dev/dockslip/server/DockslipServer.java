@@ -109,7 +109,6 @@ public final class DockslipServer implements AutoCloseable {
     metrics =
         new NodeMetrics(
             this::isReady, () -> shortageSampler.getShortages().contains(Shortage.DISK_SPACE));
-    metrics.addRowIndex(shortageSampler::getRowIndexBytes, configuration.maxRowIndexBytes());
   }
 
   /**
@@ -265,7 +264,9 @@ public final class DockslipServer implements AutoCloseable {
             LOGGER.warn("A handler ignores interrupts and is still running");
           }
         });
-    shortageSampler.startSampling(startThreadPool("shortages", 1), stateStore::estimateIndexBytes);
+    shortageSampler.startSampling(startThreadPool("shortages", 1));
+    metrics.addRowIndex(
+        stateStore::estimateIndexBytes, configuration.stateSettings().rowIndexBytes());
     DiskUsageSampler diskUsageSampler =
         new DiskUsageSampler(configuration.dataDirectory(), configuration.minFreeDiskBytes());
     diskUsageSampler.startSampling(startThreadPool("disk-usage", 1), eventLoop);
@@ -304,6 +305,7 @@ public final class DockslipServer implements AutoCloseable {
             eventLoop,
             startThreadPool("archive", ARCHIVE_THREAD_COUNT),
             startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT),
+            startThreadPool("archive-journals", ARCHIVE_THREAD_COUNT),
             wallClockNanos,
             new SplittableRandom(new SecureRandom().nextLong())));
   }

@@ -9,8 +9,7 @@ import java.util.stream.LongStream;
  * the reference, so a probe reads only rows with an equal hash, and a resize reads none. A hash's
  * top bits select its home slot, so the slots are almost sorted by hash.
  *
- * <p>One thread writes. Others may call {@link #find} meanwhile, except during {@link #remove} and
- * {@link #clear}.
+ * <p>One thread writes. Others may call {@link #find} meanwhile, except during {@link #remove}.
  */
 final class HashSlots {
   /** An empty slot, and the result of a failed search. */
@@ -105,30 +104,30 @@ final class HashSlots {
       slotCount = Math.multiplyExact(slotCount, 2);
     }
     if (slotCount > table.length) {
-      long[] grown = new long[slotCount];
-      for (long slot : table) {
-        if (slot != NOT_FOUND) {
-          grown[findIndex(grown, getHash(slot), NOT_FOUND)] = slot;
-        }
-      }
-      slots = grown;
+      resize(slotCount);
     }
   }
 
-  /** Removes all slots, and keeps about as much memory as they needed. */
-  void clear() {
+  /** Frees memory if most slots have been removed. */
+  void shrinkIfSparse() {
     int sufficientSlotCount = Math.max(Integer.highestOneBit(size) * 8, MIN_SLOT_COUNT);
     if (slots.length > sufficientSlotCount) {
-      slots = new long[sufficientSlotCount];
-    } else {
-      Arrays.fill(slots, NOT_FOUND);
+      resize(sufficientSlotCount);
     }
-    size = 0;
   }
 
-  /** Returns the used slots, roughly in hash order. */
-  LongStream streamSlots() {
-    return Arrays.stream(slots).filter(slot -> slot != NOT_FOUND);
+  /** Returns the used slots in the order of their positions. */
+  long[] copySortedSlots() {
+    long[] sorted = new long[size];
+    int count = 0;
+    for (long slot : slots) {
+      if (slot != NOT_FOUND) {
+        sorted[count++] = convertHash(slot) ^ Long.MIN_VALUE;
+      }
+    }
+    Arrays.sort(sorted);
+    Arrays.setAll(sorted, index -> convertHash(sorted[index] ^ Long.MIN_VALUE));
+    return sorted;
   }
 
   /**
@@ -157,6 +156,21 @@ final class HashSlots {
       }
     }
     return found.build().toArray();
+  }
+
+  /** Converts a slot's hash to its position, or back. */
+  private static long convertHash(long slot) {
+    return createSlot((int) getPosition(getHash(slot)), getReference(slot));
+  }
+
+  private void resize(int slotCount) {
+    long[] resized = new long[slotCount];
+    for (long slot : slots) {
+      if (slot != NOT_FOUND) {
+        resized[findIndex(resized, getHash(slot), NOT_FOUND)] = slot;
+      }
+    }
+    slots = resized;
   }
 
   private static int findIndex(long[] table, int hash, long slot) {

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class StoreRepairTest {
-  private static final StateStoreSettings SETTINGS = new StateStoreSettings(1 << 20);
+  private static final StateStoreSettings SETTINGS =
+      new StateStoreSettings(1 << 20, /* rowIndexBytes= */ 1);
   private static final byte[] POINT_KEY = {RowCache.POINT_ROW_TAG, 1};
   private static final byte[] ORDERED_KEY = "ordered".getBytes(UTF_8);
   private static final byte[] VALUE = "value".getBytes(UTF_8);
@@ -101,6 +102,23 @@ final class StoreRepairTest {
     try (RocksDbStateStore store = openStore()) {
       assertRows(store.openPartition(0));
       assertRows(store.openPartition(1));
+    }
+  }
+
+  @Test
+  void mirrorNamesNoSegmentThatACheckpointHasDeleted() throws IOException {
+    byte[] mirrorAtCrash;
+    try (RocksDbStateStore store = openStore()) {
+      PartitionStore partition = store.openPartition(2);
+      TestRows.writeRows(partition, 1, Map.of(TestRows.POINT + "a", "1"));
+      TestRows.writeRows(partition, 2, Map.of(TestRows.POINT + "a", "2"));
+      mirrorAtCrash = Files.readAllBytes(directory.resolve("MIRROR"));
+    }
+    Files.write(directory.resolve("MIRROR"), mirrorAtCrash);
+    Files.write(findManifest(), new byte[0]);
+
+    try (RocksDbStateStore store = openStore()) {
+      assertThat(TestRows.getValue(store.openPartition(2), TestRows.POINT + "a")).isEqualTo("2");
     }
   }
 
