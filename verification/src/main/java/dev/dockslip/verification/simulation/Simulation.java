@@ -150,7 +150,7 @@ public final class Simulation {
             new CompletedRun(
                 history,
                 scripts,
-                configuration.servicePolicy().idempotencyWindow(),
+                configuration.servicePolicy(),
                 configuration.faultTypes().contains(FaultType.CLOCK_JUMP),
                 health.getHealthySinceNanos(),
                 simulator.getNowNanos())));
@@ -207,6 +207,16 @@ public final class Simulation {
         new History.HandlerTimeout(key, run.getInvocationId(), simulator.getNowNanos()));
   }
 
+  private long readHighestTerm(KeyId key) {
+    int partition = cluster.getPlacement().findPartition(key.key()).id();
+    return cluster.getNodes().stream()
+        .flatMap(node -> node.getStatus().stream())
+        .filter(status -> status.partition() == partition)
+        .mapToLong(status -> status.term())
+        .max()
+        .orElse(0);
+  }
+
   private void recordHandlerStart(
       KeyId key, Context context, InvocationReport.Trigger trigger, Command command) {
     long clockLagNanos =
@@ -219,7 +229,8 @@ public final class Simulation {
             command,
             simulator.getCurrentProcessId(),
             simulator.getNowNanos(),
-            simulator.getNowNanos() - clockLagNanos);
+            simulator.getNowNanos() - clockLagNanos,
+            readHighestTerm(key));
     history.handlerStarts.add(start);
     simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
   }

@@ -138,7 +138,8 @@ final class InputCheckers {
             .filter(invocation -> invocation.trigger() == Trigger.EVENT)
             .mapToInt(Invocation::inputId);
     return IntStream.concat(
-            processedInputIds, history.deadLetters().stream().mapToInt(inputId -> inputId))
+            processedInputIds,
+            history.deadLetters().stream().mapToInt(History.DeadLetterDelivery::inputId))
         .toArray();
   }
 

@@ -22,7 +22,7 @@ public enum Promise {
   TIMER_EXACTLY_ONCE(TimerCheckers::checkExactlyOnce),
   TIMER_NEVER_EARLY(TimerCheckers::checkNeverEarly),
   TIMER_ORDER(TimerCheckers::checkOrder),
-  TIMER_DEADLINE(TimerCheckers::checkDeadlines),
+  TIMER_DEADLINE(TimerDeadlineChecker::checkDeadlines),
   SAME_EMITS(InterfaceCheckers::checkSubscriptions),
   COMMITTED_JOURNAL(InterfaceCheckers::checkJournals),
   COMPLETE_RESPONSE(InterfaceCheckers::checkResponses),

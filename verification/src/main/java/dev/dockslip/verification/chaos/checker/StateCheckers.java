@@ -59,7 +59,8 @@ final class StateCheckers {
         reporter.report("a failed invocation had an effect", delivery);
       }
     }
-    for (int inputId : history.deadLetters()) {
+    for (History.DeadLetterDelivery letter : history.deadLetters()) {
+      int inputId = letter.inputId();
       if (history.getEvent(inputId).operation() != Operation.FAIL) {
         reporter.report("a valid input became a dead letter", history.getEvent(inputId));
       }

@@ -14,15 +14,11 @@ import dev.dockslip.verification.chaos.history.Interval;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Replays each key's timer operations on a model, and compares the firings with it. */
 final class TimerCheckers {
-  private static final long MAX_HEALTHY_LATENESS_US = 5_000_000;
-
   /** How far the cluster's estimate of the time may trail the real time while it is healthy. */
-  private static final long CLOCK_UNCERTAINTY_US = 100_000;
+  static final long CLOCK_UNCERTAINTY_US = 100_000;
 
   /**
    * The same during and after faults, when round trips to a node that has just started are slow.
@@ -50,44 +46,6 @@ final class TimerCheckers {
         firstUs = Math.min(firstUs, getDueTimeUs(invocation));
       }
       return firstUs;
-    }
-  }
-
-  /** The dead letters, which take part in their keys' order without leaving a receipt. */
-  private static final class FailedInputs {
-    private final HistoryIndex index;
-    private final Map<Integer, List<Input>> inputsByKey;
-
-    FailedInputs(HistoryIndex index) {
-      this.index = index;
-      inputsByKey =
-          index.getHistory().deadLetters().stream()
-              .map(index.getHistory().inputs()::get)
-              .collect(Collectors.groupingBy(input -> input.event().key()));
-    }
-
-    /** Returns whether one from before the due time failed at most 5 s before {@code firing}. */
-    boolean mayHaveDelayed(Delivery firing, long dueTimeUs) {
-      long minTimeUs = firing.getInvocation().nowMs() * 1000 - MAX_HEALTHY_LATENESS_US;
-      return findInputs(firing, minTimeUs).anyMatch(input -> input.submitUs() < dueTimeUs);
-    }
-
-    /** Returns whether another source's one may have run between the due time and {@code event}. */
-    boolean mayHaveFired(Delivery event, long dueTimeUs) {
-      History.Source source =
-          index.getHistory().inputs().get(event.getInvocation().inputId()).source();
-      return findInputs(event, dueTimeUs)
-          .anyMatch(input -> !input.source().equals(source) && input.submitUs() < event.timeUs());
-    }
-
-    /** Returns those of the delivery's key that had no outcome before {@code timeUs}. */
-    private Stream<Input> findInputs(Delivery delivery, long timeUs) {
-      return inputsByKey.getOrDefault(delivery.receipt().key(), List.of()).stream()
-          .filter(
-              input -> {
-                Acknowledgement outcome = index.findDurableAcknowledgement(input.event().inputId());
-                return outcome == null || outcome.timeUs() >= timeUs;
-              });
     }
   }
 
@@ -130,57 +88,6 @@ final class TimerCheckers {
   static void checkOrder(HistoryIndex index, Reporter reporter) {
     FailedInputs failedInputs = new FailedInputs(index);
     index.forEachKey(deliveries -> checkKeyOrder(index, deliveries, failedInputs, reporter));
-  }
-
-  /**
-   * A timer fires within 5 s if the cluster is healthy meanwhile, counted from its due time or the
-   * run of its key's last earlier input. While the clients catch up, its receipt waits behind their
-   * backlog, so the invocation's own time counts.
-   */
-  static void checkDeadlines(HistoryIndex index, Reporter reporter) {
-    FailedInputs failedInputs = new FailedInputs(index);
-    index.forEachKey(deliveries -> checkKeyDeadlines(index, deliveries, failedInputs, reporter));
-  }
-
-  private static void checkKeyDeadlines(
-      HistoryIndex index, List<Delivery> deliveries, FailedInputs failedInputs, Reporter reporter) {
-    History history = index.getHistory();
-    long lastSubmitUs = Long.MAX_VALUE;
-    long lastEventUs = 0;
-    for (int position = 0; position < deliveries.size(); position++) {
-      Delivery delivery = deliveries.get(position);
-      Invocation invocation = delivery.getInvocation();
-      if (invocation.trigger() == Trigger.EVENT) {
-        lastSubmitUs = history.inputs().get(invocation.inputId()).submitUs();
-        lastEventUs = invocation.nowMs() * 1000;
-      } else if (invocation.trigger() == Trigger.TIMER) {
-        long dueTimeUs = getDueTimeUs(invocation);
-        long startUs =
-            lastSubmitUs - CLOCK_UNCERTAINTY_US < dueTimeUs
-                ? Math.max(dueTimeUs, lastEventUs)
-                : dueTimeUs;
-        Interval allowed = new Interval(startUs, startUs + MAX_HEALTHY_LATENESS_US);
-        if (delivery.timeUs() > allowed.endUs()
-            && history.isHealthyDuring(allowed)
-            && (invocation.nowMs() * 1000 > allowed.endUs()
-                || history.catchUps().stream().noneMatch(allowed::overlaps))
-            && !failedInputs.mayHaveDelayed(delivery, dueTimeUs)
-            && !hasInputBefore(index, deliveries.subList(position, deliveries.size()), dueTimeUs)) {
-          reporter.report("a timer fired more than 5 s late", delivery);
-        }
-      }
-    }
-  }
-
-  /** A timer waits for an earlier buffered input, until another sender's input fires it. */
-  private static boolean hasInputBefore(
-      HistoryIndex index, List<Delivery> deliveries, long timeUs) {
-    return deliveries.stream()
-        .map(Delivery::getInvocation)
-        .filter(invocation -> invocation.trigger() == Trigger.EVENT)
-        .map(invocation -> index.findDurableAcknowledgement(invocation.inputId()))
-        .anyMatch(
-            acknowledgement -> acknowledgement != null && acknowledgement.bufferedUs() < timeUs);
   }
 
   private static void checkFirings(
@@ -290,7 +197,7 @@ final class TimerCheckers {
     return input.event().operation() == Operation.SET_TIMER ? input.submitUs() + timeUs : timeUs;
   }
 
-  private static long getDueTimeUs(Invocation invocation) {
+  static long getDueTimeUs(Invocation invocation) {
     return invocation.dueTimeMs() * 1000;
   }
 }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs indexed by input id
  * @param acknowledgements several for an input that a restarted producer submitted again
- * @param deadLetters the input id of each dead letter
  * @param finalStates the state of each key that had an input or invocation, after the run
  * @param faults the times during which the cluster was not healthy
  * @param catchUps the times after faults during which the producer or the consumer had a backlog
@@ -29,7 +28,7 @@ public record History(
     List<Input> inputs,
     List<Acknowledgement> acknowledgements,
     List<Delivery> deliveries,
-    List<Integer> deadLetters,
+    List<DeadLetterDelivery> deadLetters,
     List<Read> reads,
     List<CallAttempt> callAttempts,
     Map<Integer, Ledger> finalStates,
@@ -76,6 +75,9 @@ public record History(
       return receipt.ledger().version();
     }
   }
+
+  /** A dead letter that the consumer received. */
+  public record DeadLetterDelivery(int inputId, long timeUs) {}
 
   /** During {@code interval}, the cluster's time may trail the real time by {@code offsetUs}. */
   public record ClockError(Interval interval, long offsetUs) {}

@@ -111,7 +111,7 @@ public final class HistoryRecorder {
                   inputId, letter.invocationId(), letter.callIds(), RunClock.getTimeUs()));
     } else {
       int inputId = ChaosApplication.LEDGERS.eventCodec().decode(letter.payload()).inputId();
-      history.deadLetters().add(inputId);
+      history.deadLetters().add(new History.DeadLetterDelivery(inputId, RunClock.getTimeUs()));
       finishedInputs.set(inputId);
     }
   }

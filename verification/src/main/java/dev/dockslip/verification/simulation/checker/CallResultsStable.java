@@ -52,7 +52,7 @@ final class CallResultsStable implements Checker {
 
   private static void checkResult(
       CompletedRun run, CommittedStep step, @Nullable String callId, Consumer<String> violations) {
-    if (!isAnswer(run.getHistory(), step, callId, step.getReturnValue())) {
+    if (!isAnswer(run, step, callId, step.getReturnValue())) {
       violations.accept(step + " holds " + step.result() + ", which is no answer to " + callId);
     }
     if (!run.getInvocations(step.id()).isEmpty()) {
@@ -93,25 +93,54 @@ final class CallResultsStable implements Checker {
     String prefix = callId + InvocationReport.CALL_SEPARATOR;
     if (report != null
         && !(report.triggerDetail().startsWith(prefix)
-            && isAnswer(
-                run.getHistory(),
-                step,
-                sentId,
-                report.triggerDetail().substring(prefix.length())))) {
+            && isAnswer(run, step, sentId, report.triggerDetail().substring(prefix.length())))) {
       violations.accept(step + " got " + report.triggerDetail() + ", which is no answer to it");
     }
   }
 
   /** An operator may resolve a call that was never sent, in which case {@code callId} is null. */
   private static boolean isAnswer(
-      History history, CommittedStep step, @Nullable String callId, String body) {
+      CompletedRun run, CommittedStep step, @Nullable String callId, String body) {
+    History history = run.getHistory();
     if (body.equals(ScriptedApplication.UNKNOWN_OUTCOME)) {
+      List<History.CallAttempt> attempts =
+          history.callAttempts.stream().filter(attempt -> attempt.callId().equals(callId)).toList();
       // The refusal of a retry says nothing about an earlier attempt.
-      return step.step().scope().equals(ScriptedApplication.AT_MOST_ONCE_SERVICE)
-          || history.callAttempts.stream()
-              .anyMatch(attempt -> attempt.callId().equals(callId) && attempt.isRefused());
+      return (step.step().scope().equals(ScriptedApplication.AT_MOST_ONCE_SERVICE)
+              || attempts.stream().anyMatch(History.CallAttempt::isRefused))
+          && mayHaveLostAnswer(run, step, attempts);
     }
     String answeredId = callId != null ? callId : body.replaceFirst("^resolved ", "");
     return history.callAnswers.contains(new History.CallAnswer(answeredId, body));
+  }
+
+  /**
+   * Returns whether the leader changed while the call was open, or an attempt up to the first
+   * answer failed or was not followed by another attempt or a run within the timeout.
+   */
+  private static boolean mayHaveLostAnswer(
+      CompletedRun run, CommittedStep step, List<History.CallAttempt> attempts) {
+    List<History.HandlerStart> callerStarts =
+        run.getHandlerStarts(step.invocation().command().id());
+    List<History.HandlerStart> resultStarts = run.getHandlerStarts(step.id());
+    History.HandlerStart first = callerStarts.getFirst();
+    History.HandlerStart last =
+        resultStarts.isEmpty() ? callerStarts.getLast() : resultStarts.getFirst();
+    if (first.term() != last.term() || first.process() != last.process()) {
+      return true;
+    }
+    for (int index = 0; index < attempts.size(); index++) {
+      History.CallAttempt attempt = attempts.get(index);
+      long nextNanos =
+          index + 1 < attempts.size() ? attempts.get(index + 1).timeNanos() : last.timeNanos();
+      if (run.getHistory().failedAttempts.contains(attempt)
+          || nextNanos - attempt.timeNanos() >= run.getAttemptTimeout().toNanos()) {
+        return true;
+      }
+      if (!run.getHistory().throttledAttempts.contains(attempt)) {
+        break;
+      }
+    }
+    return false;
   }
 }

@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.checker;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.DeadLetter;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
 import dev.dockslip.verification.simulation.application.Script;
@@ -30,7 +31,7 @@ public final class CompletedRun {
 
   private final History history;
   private final ScriptGenerator scripts;
-  private final Duration idempotencyWindow;
+  private final ServicePolicy servicePolicy;
   private final boolean hasWrongClocks;
   private final long healthySinceNanos;
   private final long endNanos;
@@ -49,13 +50,13 @@ public final class CompletedRun {
   public CompletedRun(
       History history,
       ScriptGenerator scripts,
-      Duration idempotencyWindow,
+      ServicePolicy servicePolicy,
       boolean hasWrongClocks,
       long healthySinceNanos,
       long endNanos) {
     this.history = history;
     this.scripts = scripts;
-    this.idempotencyWindow = idempotencyWindow;
+    this.servicePolicy = servicePolicy;
     this.hasWrongClocks = hasWrongClocks;
     this.healthySinceNanos = healthySinceNanos;
     this.endNanos = endNanos;
@@ -123,7 +124,11 @@ public final class CompletedRun {
   }
 
   Duration getIdempotencyWindow() {
-    return idempotencyWindow;
+    return servicePolicy.idempotencyWindow();
+  }
+
+  Duration getAttemptTimeout() {
+    return servicePolicy.timeout();
   }
 
   boolean hasWrongClocks() {

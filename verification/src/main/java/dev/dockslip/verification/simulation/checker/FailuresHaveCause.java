@@ -75,11 +75,27 @@ final class FailuresHaveCause implements Checker {
         || (run.getHistory().callAttempts.stream()
                 .anyMatch(
                     attempt -> attempt.isRefused() && pause.error().contains(attempt.callId()))
-            && run.getHistory().operatorCommands.stream()
-                .filter(
-                    command ->
-                        command.key().equals(pause.key()) && command.action().equals("RETRY"))
-                .anyMatch(command -> command.timeNanos() < pause.timeNanos()));
+            && mayHaveBeenRetried(run.getHistory(), pause));
+  }
+
+  /**
+   * Returns whether a retry was outstanding between the invocation's first run and {@code pause}.
+   */
+  private static boolean mayHaveBeenRetried(History history, History.Pause pause) {
+    long firstRunNanos =
+        history.handlerStarts.stream()
+            .filter(
+                start ->
+                    start.key().equals(pause.key()) && start.invocationId() == pause.invocationId())
+            .mapToLong(History.HandlerStart::timeNanos)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return history.operatorCommands.stream()
+        .filter(command -> command.key().equals(pause.key()) && command.action().equals("RETRY"))
+        .filter(command -> command.timeNanos() < pause.timeNanos())
+        .anyMatch(
+            command ->
+                history.commandEndNanos.getOrDefault(command, Long.MAX_VALUE) > firstRunNanos);
   }
 
   private static boolean isExplained(CompletedRun run, History.Pause pause) {

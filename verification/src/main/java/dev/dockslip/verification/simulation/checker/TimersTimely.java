@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.verification.simulation.application.KeyId;
 import dev.dockslip.verification.simulation.history.History;
+import dev.dockslip.verification.simulation.history.Stalls;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,9 +15,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * In a healthy cluster, a timer starts within 5 s of its due time. Time in which its key was paused
- * or busy with an earlier invocation does not count, nor does the wait for an event of that key
- * that was submitted before the due time.
+ * In a healthy cluster, an idle key with a due timer starts an invocation within 5 s. Time in which
+ * it was paused or busy does not count, nor does the wait for an event of that key that was
+ * submitted before the due time, until that event's producer stalls.
  */
 final class TimersTimely implements Checker {
   static final Duration MAX_LATENESS = Duration.ofSeconds(5);
@@ -32,23 +34,28 @@ final class TimersTimely implements Checker {
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
       KeyModel model = new KeyModel();
       for (CommittedInvocation invocation : keyHistory) {
-        KeyModel.Timer timer = model.findFiredTimer(invocation);
+        long dueNanos =
+            model.getTimers().stream()
+                .mapToLong(KeyModel.Timer::getDueNanos)
+                .min()
+                .orElse(Long.MAX_VALUE);
         List<History.HandlerStart> starts = run.getHandlerStarts(invocation.command().id());
-        if (timer != null && !starts.isEmpty()) {
+        if (dueNanos != Long.MAX_VALUE && !starts.isEmpty() && !invocation.isRedriven()) {
           long startNanos = starts.getFirst().timeNanos();
           Long idleSinceNanos =
               requireNonNull(activityNanos.get(invocation.key())).lower(startNanos);
           long runnableNanos =
               Math.max(
-                  Math.max(timer.getDueNanos(), run.getHealthySinceNanos()),
+                  Math.max(dueNanos, run.getHealthySinceNanos()),
                   idleSinceNanos == null ? 0 : idleSinceNanos);
           if (startNanos - runnableNanos > MAX_LATENESS.toNanos()
-              && !hasEarlierEvent(run, invocation.key(), timer, startNanos)) {
+              && startNanos - findWaitEndNanos(run, invocation.key(), dueNanos, runnableNanos)
+                  > MAX_LATENESS.toNanos()) {
             violations.accept(
-                "%s could start at %s, but started at %s"
+                "a timer could start at %s, but its key was idle until %s started at %s"
                     .formatted(
-                        invocation,
                         Simulator.formatTime(runnableNanos),
+                        invocation,
                         Simulator.formatTime(startNanos)));
           }
         }
@@ -57,19 +64,24 @@ final class TimersTimely implements Checker {
     }
   }
 
-  /** Returns whether such an event still waited within the allowed lateness before the start. */
-  private static boolean hasEarlierEvent(
-      CompletedRun run, KeyId key, KeyModel.Timer timer, long startNanos) {
-    return run.getHistory().submissions.stream()
-        .filter(event -> event.getKey().equals(key) && event.getSubmitNanos() < timer.getDueNanos())
-        .mapToLong(
-            event ->
-                run.getHandlerStarts(event.getCommand().id()).stream()
-                    .mapToLong(History.HandlerStart::timeNanos)
-                    .findFirst()
-                    .orElse(event.getOutcomeNanos()))
-        .anyMatch(
-            endNanos ->
-                endNanos != Long.MAX_VALUE && startNanos - endNanos <= MAX_LATENESS.toNanos());
+  /** Returns until when a timer may wait for the events from before {@code dueNanos}, or 0. */
+  private static long findWaitEndNanos(
+      CompletedRun run, KeyId key, long dueNanos, long runnableNanos) {
+    long waitEndNanos = 0;
+    for (SubmittedEvent event : run.getHistory().submissions) {
+      if (event.getKey().equals(key) && event.getSubmitNanos() < dueNanos) {
+        List<History.HandlerStart> starts = run.getHandlerStarts(event.getCommand().id());
+        long endNanos = starts.isEmpty() ? event.getOutcomeNanos() : starts.getFirst().timeNanos();
+        long stallNanos =
+            run.getHistory()
+                .stalls
+                .getOrDefault(event, new Stalls())
+                .findStartNanos(runnableNanos, MAX_LATENESS.toNanos());
+        if (endNanos != Long.MAX_VALUE) {
+          waitEndNanos = Math.max(waitEndNanos, Math.min(endNanos, stallNanos));
+        }
+      }
+    }
+    return waitEndNanos;
   }
 }

@@ -22,6 +22,7 @@ public final class History {
    * A run of a handler, which may never have committed, in the process with id {@code process}.
    *
    * @param invocationTimeNanos the time that the handler saw, which is a lower bound
+   * @param term the highest term of the key's partition on any running node
    */
   public record HandlerStart(
       KeyId key,
@@ -30,7 +31,8 @@ public final class History {
       Command command,
       int process,
       long timeNanos,
-      long invocationTimeNanos) {}
+      long invocationTimeNanos,
+      long term) {}
 
   /** A request that a node sent to a service, whether or not it arrived. */
   public record CallAttempt(String service, String callId, String request, long timeNanos) {
@@ -82,6 +84,10 @@ public final class History {
   public record Pause(KeyId key, long invocationId, String error, long timeNanos) {}
 
   public final List<SubmittedEvent> submissions = new ArrayList<>();
+
+  /** For each event of a producer, the stalls of that instance in the event's partition. */
+  public final Map<SubmittedEvent, Stalls> stalls = new HashMap<>();
+
   public final List<HandlerStart> handlerStarts = new ArrayList<>();
   public final List<HandlerTimeout> handlerTimeouts = new ArrayList<>();
   public final List<Delivery<InvocationReport>> reports = new ArrayList<>();
@@ -92,6 +98,10 @@ public final class History {
 
   public final List<CallAttempt> callAttempts = new ArrayList<>();
   public final Set<CallAttempt> throttledAttempts = new HashSet<>();
+
+  /** The attempts that the service has left unanswered, or answered with a server error. */
+  public final Set<CallAttempt> failedAttempts = new HashSet<>();
+
   public final Set<CallAnswer> callAnswers = new HashSet<>();
 
   /** By call id, when an operator first requested its stop. */
@@ -103,6 +113,10 @@ public final class History {
   public final List<Read> reads = new ArrayList<>();
   public final List<JournalRead> journalReads = new ArrayList<>();
   public final List<OperatorCommand> operatorCommands = new ArrayList<>();
+
+  /** When each command's success was confirmed, after which it has no further effect. */
+  public final Map<OperatorCommand, Long> commandEndNanos = new HashMap<>();
+
   public final List<Pause> pauses = new ArrayList<>();
 
   /** The failures of client operations that no fault explains. */

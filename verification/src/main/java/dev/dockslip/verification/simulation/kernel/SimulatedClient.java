@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A process that runs the production client. */
@@ -18,9 +19,15 @@ public final class SimulatedClient {
 
   /** Starts a process on {@code host}. */
   public SimulatedClient(SimulatedCluster cluster, String host) {
+    this(cluster, host, UnaryOperator.identity());
+  }
+
+  /** Starts a process on {@code host}, whose connections pass through {@code networkDecorator}. */
+  public SimulatedClient(
+      SimulatedCluster cluster, String host, UnaryOperator<Network> networkDecorator) {
     this.cluster = cluster;
     this.process = new SimulatedProcess(cluster.getSimulator(), host);
-    this.network = cluster.getNetwork().attachProcess(process);
+    this.network = networkDecorator.apply(cluster.getNetwork().attachProcess(process));
   }
 
   /** Connects, retrying for as long as the process lives, and then runs {@code onConnected}. */

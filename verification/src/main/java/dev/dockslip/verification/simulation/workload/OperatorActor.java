@@ -178,7 +178,12 @@ final class OperatorActor {
       KeyId key, String action, long invocationId, CompletableFuture<?> future) {
     var command = new History.OperatorCommand(key, action, invocationId, context.getNowNanos());
     context.history().operatorCommands.add(command);
-    await(future, _ -> simulator.incrementCounter("operator." + action.toLowerCase(Locale.ROOT)));
+    await(
+        future,
+        _ -> {
+          context.history().commandEndNanos.put(command, context.getNowNanos());
+          simulator.incrementCounter("operator." + action.toLowerCase(Locale.ROOT));
+        });
   }
 
   /** A timeout or conflict needs no handling, because the next inspection sees what remains. */

@@ -112,7 +112,9 @@ final class ProducerActor {
 
   private final class Instance {
     private final int number;
-    private final SimulatedClient client = new SimulatedClient(context.cluster(), name);
+    private final StallRecorder stallRecorder = new StallRecorder(simulator);
+    private final SimulatedClient client =
+        new SimulatedClient(context.cluster(), name, stallRecorder::observeNetwork);
     private @Nullable Producer producer;
     private int nextIndex;
     private int pendingCount;
@@ -166,6 +168,8 @@ final class ProducerActor {
       var submission =
           new SubmittedEvent(streamName, position, key, command, context.getNowNanos());
       context.history().submissions.add(submission);
+      int partition = context.cluster().getPlacement().findPartition(key.key()).id();
+      context.history().stalls.put(submission, stallRecorder.getStalls(partition));
       simulator.trace(name, () -> "submits " + command + " to " + key);
       pendingCount++;
       client.awaitResult(

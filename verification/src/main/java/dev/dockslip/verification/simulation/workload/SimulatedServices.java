@@ -84,6 +84,9 @@ public final class SimulatedServices implements ServiceTransport {
       return;
     }
     Misbehavior misbehavior = drawMisbehavior(service.name());
+    if (misbehavior == Misbehavior.FAILING || misbehavior == Misbehavior.DROPPING_RESPONSES) {
+      history.failedAttempts.add(attempt);
+    }
     AttemptResult result =
         switch (misbehavior) {
           case THROTTLING -> {

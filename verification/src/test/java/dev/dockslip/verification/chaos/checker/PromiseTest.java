@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test scripts one bug, and expects exactly the checkers that must catch it. */
 class PromiseTest {
@@ -43,7 +45,7 @@ class PromiseTest {
     sample.setTimer(1, 3000);
     sample.processEvent(sample.submitEvent(Operation.CANCEL_TIMER, 1));
     Event failure = sample.submitEvent(Operation.FAIL, 0);
-    history.deadLetters().add(failure.inputId());
+    sample.receiveDeadLetter(failure);
     sample.acknowledgeEvent(failure, Status.FAILED, null);
     sample.acknowledgeEvent(sample.submitEvent(Operation.COUNT, 0), Status.UNKNOWN, null);
     sample.acknowledgeEvent(sample.submitEvent(Operation.COUNT, 0), Status.NOT_APPLIED, null);
@@ -330,6 +332,81 @@ class PromiseTest {
     assertViolated();
     sample.fireTimer(sample.setTimer(0, 25_000), 30_001);
     assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  @Test
+  void timerWaitsForABufferedInputWhileItsProducerAdvances() {
+    Event timer = sample.setTimer(0, 2000);
+    Event earlier = sample.submitEvent(Operation.CANCEL_TIMER, 1);
+    sample.nowMs = 6000;
+    sample.processCountOfOtherKey();
+    fireThroughOtherSource(timer, 10_900, earlier);
+    assertViolated();
+  }
+
+  @Test
+  void detectsTimerThatWaitsForAStalledProducer() {
+    Event timer = sample.setTimer(0, 2000);
+    Event earlier = sample.submitEvent(Operation.CANCEL_TIMER, 1);
+    sample.nowMs = 6000;
+    sample.processCountOfOtherKey();
+    fireThroughOtherSource(timer, 11_200, earlier);
+    assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  @Test
+  void detectsTimerThatStillWaitsAfterALaterInputWasAccepted() {
+    Event timer = sample.setTimer(0, 2000);
+    Event earlier = sample.submitEvent(Operation.CANCEL_TIMER, 1);
+    sample.nowMs = 3000;
+    Event later = sample.submitFromOtherSource(Operation.CANCEL_TIMER);
+    sample.acknowledgeEvent(later, Status.ACCEPTED, null);
+    sample.nowMs = 6000;
+    sample.processCountOfOtherKey();
+    sample.watermarkMs = 1000;
+    sample.fireTimer(timer, 9000);
+    sample.processEvent(later);
+    sample.processBufferedEvent(earlier, 1500);
+    assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  @Test
+  void deadLetterWithoutOutcomeDelaysATimerOnlyUntilItsDelivery() {
+    Event timer = sample.setTimer(0, 2000);
+    Event failure = sample.submitEvent(Operation.FAIL, 0);
+    sample.nowMs = 6000;
+    sample.receiveDeadLetter(failure);
+    sample.fireTimer(timer, 10_000);
+    assertViolated();
+    sample.fireTimer(sample.setTimer(0, 11_000), 16_001);
+    assertViolated(Promise.TIMER_DEADLINE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, true", "2500, false"})
+  void onlyADeadLetterFromAfterTheDueTimeFiresATimer(long bufferedMs, boolean isViolation) {
+    Event timer = sample.setTimer(0, 2000);
+    Event earlier = sample.submitEvent(Operation.CANCEL_TIMER, 1);
+    Event failure = sample.submitFromOtherSource(Operation.FAIL);
+    sample.watermarkMs = 1000;
+    sample.fireTimer(timer, 3000);
+    sample.receiveDeadLetter(failure);
+    history
+        .acknowledgements()
+        .add(
+            new History.Acknowledgement(
+                failure.inputId(), Status.FAILED, bufferedMs * 1000, 3_100_000, null));
+    sample.processBufferedEvent(earlier, 1500);
+    assertViolated(isViolation ? new Promise[] {Promise.TIMER_ORDER} : new Promise[0]);
+  }
+
+  private void fireThroughOtherSource(Event timer, long timeMs, Event earlier) {
+    sample.nowMs = timeMs - 1;
+    Event later = sample.submitFromOtherSource(Operation.CANCEL_TIMER);
+    sample.watermarkMs = 1000;
+    sample.fireTimer(timer, timeMs);
+    sample.processEvent(later);
+    sample.processBufferedEvent(earlier, 1500);
   }
 
   private void overtakeBufferedInput() {

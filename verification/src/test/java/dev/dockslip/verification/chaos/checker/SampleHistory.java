@@ -68,6 +68,23 @@ final class SampleHistory {
     return processEvent(submitEvent(Operation.COUNT, 0));
   }
 
+  void processCountOfOtherKey() {
+    Event event = new Event(history.inputs().size(), OTHER_KEY, Operation.COUNT, 0, 0, PAYMENTS);
+    history.inputs().add(new History.Input(event, SOURCE, advanceTimeUs()));
+    Ledger ledger = commitInvocation(OTHER_KEY, Trigger.EVENT, event, NO_RESULT);
+    acknowledgeEvent(event, Status.PROCESSED, event.expectsReply() ? ledger : null);
+  }
+
+  Event submitFromOtherSource(Operation operation) {
+    Event event = new Event(history.inputs().size(), KEY, operation, 1, 0, PAYMENTS);
+    history.inputs().add(new History.Input(event, new History.Source("other", 0), advanceTimeUs()));
+    return event;
+  }
+
+  void receiveDeadLetter(Event event) {
+    history.deadLetters().add(new History.DeadLetterDelivery(event.inputId(), advanceTimeUs()));
+  }
+
   Event setTimer(int name, long dueTimeMs) {
     return processEvent(submitEvent(Operation.SET_TIMER_AT, name, dueTimeMs));
   }

@@ -52,6 +52,19 @@ enum Mutation {
       Rewrite.replaceResult(
           "engine.call.AttemptEvaluator.evaluateResult", "mayOverlapEarlierAttempt", 0),
       "CallResultsStable"),
+  /** Every refusal is treated as if an earlier attempt had had an unknown outcome. */
+  REFUSAL_REPORTED_AS_UNKNOWN(
+      new Rewrite(
+          "engine.call.AttemptEvaluator.evaluateResult",
+          "GETFIELD lastAmbiguityNanos",
+          (code, _) ->
+              code.pop()
+                  .lconst_0()
+                  .invokestatic(
+                      ConstantDescs.CD_Long,
+                      "valueOf",
+                      MethodTypeDesc.of(ConstantDescs.CD_Long, ConstantDescs.CD_long))),
+      "CallResultsStable"),
   CALL_HIDDEN_BY_DEAD_LETTER(
       Rewrite.replaceResult("engine.invocation.CallReplay.isAbandoned", "contains", 1),
       "CallsAbandonedExplicitly"),
@@ -98,6 +111,9 @@ enum Mutation {
       "TimersExactlyOnce"),
   TIMERS_LATE(
       Rewrite.addToResult("engine.processor.PartitionProcessor.beginRound", "getTimeAt", -6_000),
+      "TimersTimely"),
+  TIMERS_WAIT_FOR_STALLED_PRODUCER(
+      Rewrite.replaceResult("client.PartitionSender.scheduleResend", "stallsInput", 0),
       "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
       Rewrite.replaceResult(
