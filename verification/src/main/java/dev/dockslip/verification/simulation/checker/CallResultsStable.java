@@ -125,7 +125,7 @@ final class CallResultsStable implements Checker {
     List<History.HandlerStart> resultStarts = run.getHandlerStarts(step.id());
     History.HandlerStart first = callerStarts.getFirst();
     History.HandlerStart last =
-        resultStarts.isEmpty() ? callerStarts.getLast() : resultStarts.getFirst();
+        resultStarts.isEmpty() ? callerStarts.getLast() : resultStarts.getLast();
     if (first.term() != last.term() || first.process() != last.process()) {
       return true;
     }
