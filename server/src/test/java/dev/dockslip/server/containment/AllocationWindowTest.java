@@ -49,6 +49,15 @@ class AllocationWindowTest {
     assertThat(findCauses(/* retainedPercent= */ 50)).containsExactly(largest);
   }
 
+  /** The short {@code poison} scenario cannot tell a late stop from a slow collection. */
+  @Test
+  void windowIsStoppedAtAThirdOfTheFreeHeap() {
+    FixedWindow window = addWindow(31);
+
+    assertThat(findCauses(/* retainedPercent= */ 39)).isEmpty();
+    assertThat(findCauses(/* retainedPercent= */ 41)).containsExactly(window);
+  }
+
   @Test
   void windowsThatFillTheHeapTogetherAreAllCauses() {
     addWindow(28);

@@ -112,9 +112,6 @@ enum Mutation {
   TIMERS_LATE(
       Rewrite.addToResult("engine.processor.PartitionProcessor.beginRound", "getTimeAt", -6_000),
       "TimersTimely"),
-  TIMERS_WAIT_FOR_STALLED_PRODUCER(
-      Rewrite.replaceResult("client.PartitionSender.scheduleResend", "stallsInput", 0),
-      "TimersTimely"),
   LATER_INPUT_OVERTAKES_TIMER(
       Rewrite.replaceResult(
           "engine.invocation.InvocationStarter.startWaitingInput", "submitTime", 0L),

@@ -1,0 +1,93 @@
+package dev.dockslip.verification.simulation.checker;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.verification.simulation.application.Command;
+import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.application.InvocationReport.Trigger;
+import dev.dockslip.verification.simulation.application.KeyId;
+import dev.dockslip.verification.simulation.application.ScriptGenerator;
+import dev.dockslip.verification.simulation.application.Step;
+import dev.dockslip.verification.simulation.history.History;
+import dev.dockslip.verification.simulation.history.Stalls;
+import dev.dockslip.verification.simulation.history.SubmittedEvent;
+import dev.dockslip.verification.simulation.kernel.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the bounds of exemptions that random runs rarely reach, on scripted histories. */
+final class CheckerExemptionTest {
+  private static final KeyId KEY = new KeyId("pausing", "k0");
+
+  private final History history = new History();
+  private final ScriptGenerator scripts =
+      new ScriptGenerator(new SplittableRandom(1), List.of(KEY), /* hasLargeSteps= */ false);
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "4, 0", "6, 1"})
+  void timerWaitsForAnEarlierEventOnlyUntilItsProducerHasStalled(int stallSeconds, int violationCount) {
+    long dueMillis = 2000 - TimeUnit.NANOSECONDS.toMillis(Simulator.toSimulationNanos(0));
+    commitEvent(findCommand(Step.Kind.SET_UNIQUE_TIMER), 0, Long.toString(dueMillis));
+    Command command = findCommand(Step.Kind.READ_VALUE);
+    var event = new SubmittedEvent("producer", 1, KEY, command, SECONDS.toNanos(1));
+    Stalls stalls = new Stalls();
+    stalls.recordRefusal(SECONDS.toNanos(20 - stallSeconds));
+    stalls.recordRefusal(SECONDS.toNanos(20));
+    history.submissions.add(event);
+    history.stalls.put(event, stalls);
+    commitEvent(command, 20, InvocationReport.ABSENT);
+
+    assertThat(findViolations(new TimersTimely())).hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 1", "11, 0"})
+  void onlyARetryThatOverlapsTheInvocationExplainsItsChangeOfVersion(int retryEndSeconds, int violationCount) {
+    history.callAttempts.add(
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> new History.CallAttempt("payments", "call-id", "p:" + index + "/0 ", 0))
+            .filter(History.CallAttempt::isRefused)
+            .findFirst()
+            .orElseThrow());
+    var retry = new History.OperatorCommand(KEY, "RETRY", 0, 0);
+    history.operatorCommands.add(retry);
+    history.commandEndNanos.put(retry, SECONDS.toNanos(retryEndSeconds));
+    long invocationId = commitEvent(findCommand(Step.Kind.READ_VALUE), 10, InvocationReport.ABSENT);
+    history.pauses.add(
+        new History.Pause(KEY, invocationId, "call-id: v1 made the call and version v2 differs", SECONDS.toNanos(12)));
+
+    assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
+  }
+
+  private Command findCommand(Step.Kind onlyStep) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> new Command("producer:" + index, 0))
+        .filter(command -> scripts.getScript(command.id()).steps().stream().map(Step::kind).toList().equals(List.of(onlyStep)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long commitEvent(Command command, int seconds, String result) {
+    long id = history.reports.size() + 1L;
+    long nanos = SECONDS.toNanos(seconds);
+    history.handlerStarts.add(new History.HandlerStart(KEY, id, Trigger.EVENT, command, 1, nanos, nanos, 1));
+    var report = new InvocationReport(Trigger.EVENT, "", 0, command, id, 0, "", nanos, List.of(result));
+    history.reports.add(new History.Delivery<>(KEY, id, report, nanos));
+    return id;
+  }
+
+  private List<String> findViolations(Checker checker) {
+    List<String> violations = new ArrayList<>();
+    checker.check(
+        new CompletedRun(history, scripts, ServicePolicy.DEFAULT, /* hasWrongClocks= */ false, 0, Long.MAX_VALUE),
+        violations::add);
+    return violations;
+  }
+}
