@@ -43,3 +43,19 @@ The verdicts come from reading, except where a run is named. Three stricter vari
 | The short `poison` run accepts "3 leaders were lost" for the unbounded allocation | **Too loose**: one input then costs three elections, which delays other keys, and the run cannot tell this from a heap guard that reacts too late. The fallback is documented, and full runs still require the error |
 
 The other replaced tests were not reviewed, nor was any scenario but `kill` run.
+
+## The six loose checkers, tightened
+
+A second model, which wrote no product code, changed them. Seeds 1 to 820 pass. The first version failed seed 18, where the product was right:
+it took the term of a result's first run, which never committed.
+
+| checker | rule now | planted fault |
+| --- | --- | --- |
+| `TimersTimely` | Every idle interval of a key with a due timer counts, also one that an event ends. An earlier event excuses it only until its producer stalls, which `StallRecorder` reads from the frames | A client that never reports a stall. Only seed 88 of 300 shows it, so it is no `Mutation`; `CheckerExemptionTest` has the history |
+| `CallResultsStable` | "Unknown" needs a change of leader, or a failed or timed-out attempt up to the first answer. That now also holds for at-most-once calls | `REFUSAL_REPORTED_AS_UNKNOWN`, on 38 of 40 seeds |
+| `FailuresHaveCause` | The `RETRY` must have been unconfirmed when the invocation first ran | `CheckerExemptionTest`. `VERSION_PIN_IGNORED` shows on 4 of 40 seeds |
+| `TIMER_DEADLINE` | The wait for a buffered input ends when its source gets no durable outcome for 5 s, or a later input of the key is accepted | two histories in `PromiseTest` |
+| Dead letters in both timer checkers | A letter excuses nothing after its delivery, and fires a timer only if it was buffered after the due time | two histories in `PromiseTest` |
+| Short `poison` | **Unchanged.** The fallback is in the contract, and whether a collection outlasts an election timeout depends on the machine. The run already fails if a node exits. `AllocationWindowTest` now pins the guard's limit, and `ContainmentTest` requires its error on real processes | A limit of half of the free heap fails two tests of `AllocationWindowTest` |
+
+`TIMER_DEADLINE` sees no partitions, so a producer that stalls in one and advances in another still excuses the wait.

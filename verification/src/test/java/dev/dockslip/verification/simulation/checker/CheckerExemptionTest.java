@@ -16,6 +16,7 @@ import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -27,15 +28,22 @@ final class CheckerExemptionTest {
   private static final KeyId KEY = new KeyId("pausing", "k0");
 
   private final History history = new History();
+  
+  /** A generator may omit any kind of step but reads. */
   private final ScriptGenerator scripts =
-      new ScriptGenerator(new SplittableRandom(1), List.of(KEY), /* hasLargeSteps= */ false);
+      IntStream.range(0, 100)
+          .mapToObj(seed -> new ScriptGenerator(new SplittableRandom(seed), List.of(KEY), /* hasLargeSteps= */ false))
+          .filter(generator -> findCommand(generator, Step.Kind.SET_UNIQUE_TIMER).isPresent())
+          .findFirst()
+          .orElseThrow();
 
   @ParameterizedTest
   @CsvSource({"0, 0", "4, 0", "6, 1"})
-  void timerWaitsForAnEarlierEventOnlyUntilItsProducerHasStalled(int stallSeconds, int violationCount) {
+  void timerWaitsForAnEarlierEventOnlyUntilItsProducerHasStalled(
+      int stallSeconds, int violationCount) {
     long dueMillis = 2000 - TimeUnit.NANOSECONDS.toMillis(Simulator.toSimulationNanos(0));
-    commitEvent(findCommand(Step.Kind.SET_UNIQUE_TIMER), 0, Long.toString(dueMillis));
-    Command command = findCommand(Step.Kind.READ_VALUE);
+    commitEvent(findCommand(scripts, Step.Kind.SET_UNIQUE_TIMER).orElseThrow(), 0, Long.toString(dueMillis));
+    Command command = findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow();
     var event = new SubmittedEvent("producer", 1, KEY, command, SECONDS.toNanos(1));
     Stalls stalls = new Stalls();
     stalls.recordRefusal(SECONDS.toNanos(20 - stallSeconds));
@@ -49,36 +57,48 @@ final class CheckerExemptionTest {
 
   @ParameterizedTest
   @CsvSource({"9, 1", "11, 0"})
-  void onlyARetryThatOverlapsTheInvocationExplainsItsChangeOfVersion(int retryEndSeconds, int violationCount) {
+  void onlyARetryThatOverlapsTheInvocationExplainsItsChangeOfVersion(
+      int retryEndSeconds, int violationCount) {
     history.callAttempts.add(
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> new History.CallAttempt("payments", "call-id", "p:" + index + "/0 ", 0))
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                index -> new History.CallAttempt("payments", "call-id", "p:" + index + "/0 ", 0))
             .filter(History.CallAttempt::isRefused)
             .findFirst()
             .orElseThrow());
     var retry = new History.OperatorCommand(KEY, "RETRY", 0, 0);
     history.operatorCommands.add(retry);
     history.commandEndNanos.put(retry, SECONDS.toNanos(retryEndSeconds));
-    long invocationId = commitEvent(findCommand(Step.Kind.READ_VALUE), 10, InvocationReport.ABSENT);
+    long invocationId = commitEvent(findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow(), 10, InvocationReport.ABSENT);
     history.pauses.add(
-        new History.Pause(KEY, invocationId, "call-id: v1 made the call and version v2 differs", SECONDS.toNanos(12)));
+        new History.Pause(
+            KEY,
+            invocationId,
+            "call-id: v1 made the call and version v2 differs",
+            SECONDS.toNanos(12)));
 
     assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
   }
 
-  private Command findCommand(Step.Kind onlyStep) {
-    return IntStream.iterate(0, index -> index + 1)
+  private static Optional<Command> findCommand(ScriptGenerator scripts, scripts, Step.Kind onlyStep).orElseThrow() {
+    return IntStream.range(0, 10_000)
         .mapToObj(index -> new Command("producer:" + index, 0))
-        .filter(command -> scripts.getScript(command.id()).steps().stream().map(Step::kind).toList().equals(List.of(onlyStep)))
-        .findFirst()
-        .orElseThrow();
+        .filter(
+            command ->
+                scripts.getScript(command.id()).steps().stream()
+                    .map(Step::kind)
+                    .toList()
+                    .equals(List.of(onlyStep)))
+        .findFirst();
   }
 
   private long commitEvent(Command command, int seconds, String result) {
     long id = history.reports.size() + 1L;
     long nanos = SECONDS.toNanos(seconds);
-    history.handlerStarts.add(new History.HandlerStart(KEY, id, Trigger.EVENT, command, 1, nanos, nanos, 1));
-    var report = new InvocationReport(Trigger.EVENT, "", 0, command, id, 0, "", nanos, List.of(result));
+    history.handlerStarts.add(
+        new History.HandlerStart(KEY, id, Trigger.EVENT, command, 1, nanos, nanos, 1));
+    var report =
+        new InvocationReport(Trigger.EVENT, "", 0, command, id, 0, "", nanos, List.of(result));
     history.reports.add(new History.Delivery<>(KEY, id, report, nanos));
     return id;
   }
@@ -86,7 +106,13 @@ final class CheckerExemptionTest {
   private List<String> findViolations(Checker checker) {
     List<String> violations = new ArrayList<>();
     checker.check(
-        new CompletedRun(history, scripts, ServicePolicy.DEFAULT, /* hasWrongClocks= */ false, 0, Long.MAX_VALUE),
+        new CompletedRun(
+            history,
+            scripts,
+            ServicePolicy.DEFAULT,
+            /* hasWrongClocks= */ false,
+            0,
+            Long.MAX_VALUE),
         violations::add);
     return violations;
   }
