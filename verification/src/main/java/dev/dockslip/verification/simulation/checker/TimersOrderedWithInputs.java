@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
+import dev.dockslip.verification.simulation.history.Stalls;
 import dev.dockslip.verification.simulation.history.SubmittedEvent;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
@@ -125,10 +126,16 @@ final class TimersOrderedWithInputs implements Checker {
     return run.getHistory().submissions.stream()
         .anyMatch(
             other ->
-                Sender.fromEvent(other).equals(Sender.fromEvent(event))
+                (Sender.fromEvent(other).equals(Sender.fromEvent(event)) || sharesQueue(run, other, event))
                     && other.getPosition() <= event.getPosition()
                     && other.getAcceptedNanos() > dueNanos
                     && event.getAcceptedNanos() - other.getSubmitNanos() >= MIN_STALL_NANOS);
+  }
+
+  /** Nonces do not identify an instance with source positions, since half of its events have 0. */
+  private static boolean sharesQueue(CompletedRun run, SubmittedEvent left, SubmittedEvent right) {
+    Stalls stalls = run.getHistory().stalls.get(left);
+    return stalls != null && stalls.equals(run.getHistory().stalls.get(right));
   }
 
   private static boolean isFromOtherSender(

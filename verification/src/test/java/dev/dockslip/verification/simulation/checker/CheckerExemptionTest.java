@@ -80,7 +80,7 @@ final class CheckerExemptionTest {
     assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
   }
 
-  private static Optional<Command> findCommand(ScriptGenerator scripts, scripts, Step.Kind onlyStep).orElseThrow() {
+  private static Optional<Command> findCommand(ScriptGenerator scripts, Step.Kind onlyStep) {
     return IntStream.range(0, 10_000)
         .mapToObj(index -> new Command("producer:" + index, 0))
         .filter(
