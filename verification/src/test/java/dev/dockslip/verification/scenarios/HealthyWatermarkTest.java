@@ -3,8 +3,8 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,8 @@ class HealthyWatermarkTest extends SimulatedScenario {
   void sourceThatRestartsWithUnreadEventsKeepsFiringsIncomplete() {
     eventHandler = (context, _) -> context.timers().set("report", Duration.ofSeconds(2));
     timerHandler =
-        (context, timer) -> context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
+        (context, timer) ->
+            context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
     startCluster();
     var sourceProcess = new SimulatedClient(cluster, "source");
     var sourceClient = connectClient(sourceProcess);
@@ -66,6 +67,8 @@ class HealthyWatermarkTest extends SimulatedScenario {
     sourceProcess.getProcess().execute(sourceClient::close);
     runFor(Duration.ofSeconds(10));
 
-    assertThat(consumer.getEmits("hub")).as("firings during the source's restart").containsExactly("incomplete");
+    assertThat(consumer.getEmits("hub"))
+        .as("firings during the source's restart")
+        .containsExactly("incomplete");
   }
 }

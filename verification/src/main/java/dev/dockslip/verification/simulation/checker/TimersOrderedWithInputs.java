@@ -126,7 +126,8 @@ final class TimersOrderedWithInputs implements Checker {
     return run.getHistory().submissions.stream()
         .anyMatch(
             other ->
-                (Sender.fromEvent(other).equals(Sender.fromEvent(event)) || sharesQueue(run, other, event))
+                (Sender.fromEvent(other).equals(Sender.fromEvent(event))
+                        || sharesQueue(run, other, event))
                     && other.getPosition() <= event.getPosition()
                     && other.getAcceptedNanos() > dueNanos
                     && event.getAcceptedNanos() - other.getSubmitNanos() >= MIN_STALL_NANOS);

@@ -28,11 +28,14 @@ final class CheckerExemptionTest {
   private static final KeyId KEY = new KeyId("pausing", "k0");
 
   private final History history = new History();
-  
+
   /** A generator may omit any kind of step but reads. */
   private final ScriptGenerator scripts =
       IntStream.range(0, 100)
-          .mapToObj(seed -> new ScriptGenerator(new SplittableRandom(seed), List.of(KEY), /* hasLargeSteps= */ false))
+          .mapToObj(
+              seed ->
+                  new ScriptGenerator(
+                      new SplittableRandom(seed), List.of(KEY), /* hasLargeSteps= */ false))
           .filter(generator -> findCommand(generator, Step.Kind.SET_UNIQUE_TIMER).isPresent())
           .findFirst()
           .orElseThrow();
@@ -42,7 +45,10 @@ final class CheckerExemptionTest {
   void timerWaitsForAnEarlierEventOnlyUntilItsProducerHasStalled(
       int stallSeconds, int violationCount) {
     long dueMillis = 2000 - TimeUnit.NANOSECONDS.toMillis(Simulator.toSimulationNanos(0));
-    commitEvent(findCommand(scripts, Step.Kind.SET_UNIQUE_TIMER).orElseThrow(), 0, Long.toString(dueMillis));
+    commitEvent(
+        findCommand(scripts, Step.Kind.SET_UNIQUE_TIMER).orElseThrow(),
+        0,
+        Long.toString(dueMillis));
     Command command = findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow();
     var event = new SubmittedEvent("producer", 1, KEY, command, SECONDS.toNanos(1));
     Stalls stalls = new Stalls();
@@ -69,7 +75,9 @@ final class CheckerExemptionTest {
     var retry = new History.OperatorCommand(KEY, "RETRY", 0, 0);
     history.operatorCommands.add(retry);
     history.commandEndNanos.put(retry, SECONDS.toNanos(retryEndSeconds));
-    long invocationId = commitEvent(findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow(), 10, InvocationReport.ABSENT);
+    long invocationId =
+        commitEvent(
+            findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow(), 10, InvocationReport.ABSENT);
     history.pauses.add(
         new History.Pause(
             KEY,
