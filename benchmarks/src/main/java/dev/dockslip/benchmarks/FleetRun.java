@@ -16,7 +16,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 
 /** Runs the fleet workload. */
 final class FleetRun implements WorkloadRun {
@@ -60,7 +60,7 @@ final class FleetRun implements WorkloadRun {
         new FleetSession(
             workload, system, options.senderCount, options.inFlightCount, progress, violations)) {
       session.preloadKeys();
-      CompletableFuture<Void> restart = cluster.scheduleRestart(progress);
+      Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
       for (Rate rate : options.rates) {
         session.measureRate(
             rate,
@@ -68,8 +68,9 @@ final class FleetRun implements WorkloadRun {
             Duration.ofSeconds(options.durationSeconds),
             cluster.listServers());
       }
-      restart.join();
-      return session.verifyRun(directory.getServiceLogDirectory());
+      restart.ifPresent(NodeRestart::awaitReady);
+      List<RateResult> results = session.verifyRun(directory.getServiceLogDirectory());
+      return restart.map(each -> each.addFigures(results)).orElse(results);
     } catch (IllegalStateException failure) {
       violations.add(String.valueOf(failure.getMessage()));
       return List.of();

@@ -45,7 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -135,12 +135,12 @@ final class SmallRun implements WorkloadRun {
           burst.setTimers(Duration.ofSeconds(options.warmUpSeconds));
         }
         var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
-        CompletableFuture<Void> restart = cluster.scheduleRestart(progress);
+        Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
         for (Rate rate : options.rates) {
           results.add(
               measureRate(generator, secondaryLoads, rendezvous, rate, cluster.listServers()));
         }
-        restart.join();
+        restart.ifPresent(each -> results.set(0, each.addFigures(results).getFirst()));
         if (burst != null) {
           progress.printf("Timer burst: drained in %,d ms%n", burst.awaitDrain().toMillis());
         }

@@ -16,6 +16,7 @@ import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
+import java.util.List;
 
 /** Passes each message that another node sends outside of Raft to the part that handles it. */
 record PeerMessages(
@@ -39,13 +40,7 @@ record PeerMessages(
     } else if (frame.message() instanceof Response.HandoverPending) {
       shutdown.onReport(peerId);
     } else if (frame.message() instanceof Response.ArchiveQuery query) {
-      Response progress =
-          new Response.ArchiveProgress(
-              query.instanceId(),
-              query.round(),
-              replication.getPlacement().timelineId(),
-              replication.listArchivePositions());
-      replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
+      replication.queryArchivePositions(positions -> sendProgress(peerId, query, positions));
     } else if (frame.message() instanceof Response.ArchiveProgress progress) {
       archivedIntents.handleProgress(progress, partitions.getPlacement(), eventLoop.getNanoTime());
     } else if (frame.message() instanceof PermitMessage message) {
@@ -82,5 +77,13 @@ record PeerMessages(
     public boolean isPeer() {
       return true;
     }
+  }
+
+  private void sendProgress(
+      int peerId, Response.ArchiveQuery query, List<Response.ArchivePosition> positions) {
+    Response progress =
+        new Response.ArchiveProgress(
+            query.instanceId(), query.round(), replication.getPlacement().timelineId(), positions);
+    replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
   }
 }

@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.raft.Timeouts;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -140,8 +141,9 @@ final class CallAttemptRows {
   /** Returns when the earlier attempts with an unknown outcome end, or null if there is none. */
   private @Nullable Long findAbandonNanos(StoredCall call, @Nullable RetryState state) {
     if (state == null) {
-      // The end of a term does not abandon its attempts.
+      // The end of a term does not abandon its attempts, and its lease may outlast it.
       return context.host().getNanoTime()
+          + Timeouts.MAX_LEASE_DELAY
           + context.services().getMaxTimeout(call.request().service(), call.origin()).toNanos();
     }
     Long ageMillis = state.ambiguityAgeMillis();
