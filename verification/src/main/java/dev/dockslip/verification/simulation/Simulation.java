@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation;
 
 import dev.dockslip.api.Context;
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -25,7 +26,9 @@ import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -215,14 +218,18 @@ public final class Simulation {
         new History.HandlerTimeout(key, run.getInvocationId(), simulator.getNowNanos()));
   }
 
-  private long readHighestTerm(KeyId key) {
-    int partition = cluster.getPlacement().findPartition(key.key()).id();
-    return cluster.getNodes().stream()
+  /** Sums the highest terms of the key's founding partition and of all later partitions. */
+  private long sumTerms(KeyId key) {
+    Placement founding = cluster.getPlacement();
+    Map<Integer, Long> termsByPartition = new HashMap<>();
+    cluster.getNodes().stream()
         .flatMap(node -> node.getStatus().stream())
-        .filter(status -> status.partition() == partition)
-        .mapToLong(status -> status.term())
-        .max()
-        .orElse(0);
+        .forEach(status -> termsByPartition.merge(status.partition(), status.term(), Math::max));
+    int keyPartition = founding.findPartition(key.key()).id();
+    founding.listGroups().stream()
+        .filter(group -> group.id() != keyPartition)
+        .forEach(group -> termsByPartition.remove(group.id()));
+    return termsByPartition.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void recordHandlerStart(
@@ -238,7 +245,7 @@ public final class Simulation {
             simulator.getCurrentProcessId(),
             simulator.getNowNanos(),
             simulator.getNowNanos() - clockLagNanos,
-            readHighestTerm(key));
+            sumTerms(key));
     history.handlerStarts.add(start);
     simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
   }

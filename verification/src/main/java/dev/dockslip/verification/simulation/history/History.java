@@ -22,7 +22,7 @@ public final class History {
    * A run of a handler, which may never have committed, in the process with id {@code process}.
    *
    * @param invocationTimeNanos the time that the handler saw, which is a lower bound
-   * @param term the highest term of the key's partition on any running node
+   * @param term changes with each election in the key's partition
    */
   public record HandlerStart(
       KeyId key,
