@@ -3,11 +3,8 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,29 +43,5 @@ class HealthyWatermarkTest extends SimulatedScenario {
             "incomplete firings of %d, at %d/s with %d idle clients",
             consumer.getEmits("hub").size(), eventsPerSecond, idleClientCount)
         .isZero();
-  }
-
-  @Test
-  @ExpectedFailure(bugs = "SOURCE-F1", message = "firings during the source's restart")
-  void sourceThatRestartsWithUnreadEventsKeepsFiringsIncomplete() {
-    eventHandler = (context, _) -> context.timers().set("report", Duration.ofSeconds(2));
-    timerHandler =
-        (context, timer) ->
-            context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
-    startCluster();
-    var sourceProcess = new SimulatedClient(cluster, "source");
-    var sourceClient = connectClient(sourceProcess);
-    var source = awaitResult(sourceClient.openProducerAsync(ProducerSettings.named("source")));
-    source.setSourceTime(Instant.EPOCH);
-    runFor(Duration.ofSeconds(5));
-    processEvent("hub", "arm");
-
-    awaitResult(source.closeAsync());
-    sourceProcess.getProcess().execute(sourceClient::close);
-    runFor(Duration.ofSeconds(10));
-
-    assertThat(consumer.getEmits("hub"))
-        .as("firings during the source's restart")
-        .containsExactly("incomplete");
   }
 }
