@@ -11,12 +11,12 @@ record MemoryDefaults(long heapBytes) {
 
   /** Returns the default of {@code limits.dirty-state}. */
   long getRowBytes() {
-    return getScalableBytes() / 16 * 7;
+    return getScalableBytes() / 2;
   }
 
   /** Returns the default of {@code limits.row-index}. */
   long getRowIndexBytes() {
-    return getScalableBytes() / 16 * 3;
+    return getScalableBytes() / 8;
   }
 
   /** Returns the memory for the index of the write-ahead log. */
