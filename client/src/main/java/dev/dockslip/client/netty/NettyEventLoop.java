@@ -82,9 +82,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   @Override
   public void close() {
-    var termination = group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    // Once the shutdown has started, Netty closes the channels before it runs the queued tasks.
+    execute(
+        () -> {
+          var unused = group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        });
     if (!isCurrentThread()) {
-      var unused = termination.awaitUninterruptibly();
+      var unused = group.terminationFuture().awaitUninterruptibly();
     }
   }
 

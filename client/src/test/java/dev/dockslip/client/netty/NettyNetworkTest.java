@@ -93,6 +93,36 @@ class NettyNetworkTest {
   }
 
   @Test
+  void closingTheLoopRunsQueuedTasksBeforeItClosesConnections() throws Exception {
+    String address = listen();
+    try (NettyEventLoop clientLoop = new NettyEventLoop("client", failures::add)) {
+      ConnectionListener closing =
+          new ConnectionListener() {
+            @Override
+            public void onFrame(Connection connection, byte[] frame) {
+              clientLoop.execute(
+                  () -> {
+                    connection.send(new byte[] {2});
+                    connection.close();
+                  });
+              clientLoop.close();
+            }
+
+            @Override
+            public void onClose(Connection connection) {}
+          };
+      clientLoop.execute(
+          () -> new NettyNetwork(clientLoop).connect(address, closing).send(new byte[] {1}));
+      assertThat(accepting.frames.take()).containsExactly(1);
+      Connection accepted = accepting.senders.take();
+      loop.execute(() -> accepted.send(new byte[] {1}));
+
+      assertThat(accepting.closures.take()).isSameAs(accepted);
+      assertThat(accepting.frames).containsExactly(new byte[] {2});
+    }
+  }
+
+  @Test
   void connectsFromAListenerThatHasClosedOtherConnections() throws Exception {
     String address = listen();
     List<Connection> oldConnections = new ArrayList<>();
@@ -210,6 +240,7 @@ class NettyNetworkTest {
 
   private static final class RecordingListener implements ConnectionListener {
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final BlockingQueue<Connection> senders = new LinkedBlockingQueue<>();
     final BlockingQueue<Connection> closures = new LinkedBlockingQueue<>();
     final BlockingQueue<Connection> partialFrames = new LinkedBlockingQueue<>();
 
@@ -220,6 +251,7 @@ class NettyNetworkTest {
 
     @Override
     public void onFrame(Connection connection, byte[] frame) {
+      senders.add(connection);
       frames.add(frame);
     }
 
