@@ -35,7 +35,7 @@ Pings belong to the node pair and not to a group, so a new leader already has sa
 At first, both bounds used the 500 ms expiry. In `bin/chaos clock` on a busy machine, one clock was five minutes ahead and all nodes were up, but pongs were delayed for about a second. The upper bound became the wrong clock, and 265 timers that were set in that second kept a due time five minutes too late. A low lower bound delays timers only while it lasts, but a high upper bound is stored. So expired intervals now count for the upper bound.
 
 ## Witnesses
-With one replica down, a jump of either other clock left the bounds as wide as the jump (K10). A node that misses a replica's sample now pings up to three further members, before any clock has jumped, and the order statistics of all recent clocks narrow the bounds. They never move them outside what the replicas allow, so wrong witnesses cannot outvote two replicas that agree. That closes K10 from four nodes on.
+With one replica down, a jump of either other clock left the bounds as wide as the jump (K10). A node that misses a replica's sample now pings up to three further members, before any clock has jumped, and the order statistics of all recent clocks narrow the bounds. They never move them outside what the replicas allow, so wrong witnesses cannot outvote two replicas that agree. That closes K10 from four nodes on. The quorum of that vote always exceeds the number of replicas whose clocks may be wrong ([CLOCK-F2](bugs/CLOCK-F2-reachable-majority.md)).
 
 **With two reachable clocks, no fix exists.** Take two executions. In one, B's clock jumps five minutes ahead. In the other, both machines are suspended for five minutes, which stops their monotonic clocks, and only B's wall clock is corrected. Every reading and message is the same, also if a pong carried B's monotonic time, and each has one wrong clock. A timer that is armed from A's clock is punctual in the first and five minutes early in the second. So it is armed from B's, and is late, never early. `status` names both nodes and the uncertainty.
 

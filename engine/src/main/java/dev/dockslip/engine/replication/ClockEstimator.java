@@ -80,8 +80,10 @@ final class ClockEstimator {
             .filter(interval -> !interval.isExpiredAt(now))
             .map(interval -> interval.widenTo(now))
             .toList();
-    ClockBounds narrowed =
-        intersectBounds(bounds, selectBounds(intervals, intervals.size() / 2 + 1));
+    // A minority of the replicas can be a majority of the reachable nodes.
+    int maxWrongClockCount = (replicaIds.size() - 1) / 2;
+    int quorumSize = Math.max(intervals.size() / 2, maxWrongClockCount) + 1;
+    ClockBounds narrowed = intersectBounds(bounds, selectBounds(intervals, quorumSize));
     // Witnesses only choose among the times that the replicas allow.
     return narrowed.earliestOffsetNanos() <= narrowed.latestOffsetNanos() ? narrowed : bounds;
   }

@@ -49,6 +49,19 @@ final class ClockEstimatorTest {
   }
 
   @Test
+  void twoWrongClocksOfFiveDoNotDecideWhileTwoReplicasAreDown() {
+    List<Integer> replicaIds = List.of(1, 2, 3, 8, 9);
+
+    addExactSamples(0, 0, SECOND, MINUTE);
+    assertThat(estimator.estimateBounds(replicaIds, 0)).isEqualTo(new ClockBounds(0, MINUTE));
+    addExactSamples(0, 0, -SECOND, -MINUTE);
+    assertThat(estimator.estimateBounds(replicaIds, 0)).isEqualTo(new ClockBounds(-MINUTE, 0));
+    // Nodes 4 and 5 are witnesses.
+    addExactSamples(0, 0, -SECOND, -MINUTE, 0, 0);
+    assertThat(estimator.estimateBounds(replicaIds, 0)).isEqualTo(new ClockBounds(0, 0));
+  }
+
+  @Test
   void stalledPeerStillOutvotesClockThatIsAhead() {
     addExactSamples(0, 0, MINUTE, 0);
     addExactSamples(2 * SECOND, 0, MINUTE);
