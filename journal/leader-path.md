@@ -45,9 +45,9 @@ We attribute the rest to rows of half the size, in the caches and checkpoints of
 | --- | --- |
 | Logging the changed fields from the codec, instead of comparing | Not built. A handler sets a whole object, so the codec would compare the same bytes. By words, the delta takes 6% of the leader's time |
 | LZ4's acceleration 2, 3 and 8, against 1 | 722, 664 and 606 ns against 870, for 221, 224 and 240 bytes against 217. Only the native library has it, and the test kit must run without that |
-| Guessing an ordered row's page from its key's prefix (`recent-pages.patch`) | An append took 1.2 to 1.5 µs instead of 2.3 to 3.1, with cold caches, and a replacement 0.1 µs more. It served the input checksums, for which fewer rows are the better answer |
-| One row of checksums per entry, merged later (`checksum-log.patch`) | 8.5 µs against 9.8, with 5 inputs per batch. A log that also holds the producers' positions supersedes it |
+| Guessing an ordered row's page from its key's prefix (`recent-pages.patch`) | An append took 1.2 to 1.5 µs instead of 2.3 to 3.1, with cold caches, and a replacement 0.1 µs more. It served the input checksums, for which fewer rows gain more |
+| One row of checksums per entry, merged later (`checksum-log.patch`) | 8.5 µs against 9.8, with 5 inputs per batch. Set aside for a design that also logs the producers' positions that way |
 | Profiling three nodes on four cores | The JIT compiler took 38% of the CPU for the whole run |
 | Comparing builds as class loaders of one JVM | It showed no gain for direct JSON, presumably because they share the JDK's profiles |
 
-**A wrong guess.** We expected the prototype's 1.6 µs from the JSON. Most of that came from its own parser, and binding alone gave 0.3 µs on this benchmark.
+**A wrong guess.** We expected the prototype's 1.6 µs from the JSON. Binding alone gave 0.3 µs on this benchmark, so the rest presumably came from its own parser.
