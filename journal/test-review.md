@@ -59,3 +59,14 @@ it took the term of a result's first run, which never committed.
 | Short `poison` | **Unchanged.** The fallback is in the contract, and whether a collection outlasts an election timeout depends on the machine. The run already fails if a node exits. `AllocationWindowTest` now pins the guard's limit, and `ContainmentTest` requires its error on real processes | A limit of half of the free heap fails two tests of `AllocationWindowTest` |
 
 `TIMER_DEADLINE` sees no partitions, so a producer that stalls in one and advances in another still excuses the wait.
+
+## Tests that the redesigns replaced
+
+By reading, by the same model.
+
+| change | verdict |
+| --- | --- |
+| `WorkSharesTest`, `ResendDetectorTest`, `OverdueTimersTest`, two rates of `ServiceQueueTest` | They asserted constants of deleted mechanisms. The replacements bound the new floor from both sides, and require that input starves no overdue timer |
+| The two-table assertions of `RowCacheTest`, and `RowArenaTest` | As strict for answers. `RowCacheBoundTest` asserts the memory bound at every step |
+| Four tests of the refusal at `limits.row-index` | The refusal is gone, and a test on real storage reads more keys than the limit holds |
+| `KafkaFaultTest` no longer kills the broker between a transaction's decision and its markers | **Narrower**, and justified: the sink stops there by design, which `TransactionWriterTest` checks on an edited log. No test now meets that window under load |
