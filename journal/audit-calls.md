@@ -10,7 +10,7 @@ A tester who had not written [abandoned calls](abandoned-calls.md), [call outcom
 | AUDIT-CALLS-F1 | loss | Resolving an unknown outcome resumed its key without changing the key's version. A delayed purge then deleted an event that was accepted later, because an inbox reuses its sequences. A delayed skip abandoned the resolved call | Every resolution changes the version. That replaced the purge's own check of a stopped call. `CallResolutionTest.delayed*` |
 | AUDIT-CALLS-F2 | wrong answer | With a `maxProcessingTime` of zero, a lost response and then a minute of 409 or 404 ended as a refusal. At 57d229ee neither was a refusal, so that policy never spoke of them | Such a call ends as unknown. `CallRefusalTest.repeatedAnswerAfterALostResponseIsUnknownWithoutProcessingTime` |
 | AUDIT-CALLS-F3 | availability | One 404, a long outage with 503, and another 404 counted as a repetition, which paused the key just before the service was back | A failed attempt restarts the repetition. `answersAroundAnOutageAreNoRepetition` |
-| AUDIT-CALLS-F4 | availability | A route that is missing for over `maxProcessingTime` refuses every call, and a redrive replays the refusal | Open. `redriveSendsACallThatAMissingRouteHasRefused` is an expected failure |
+| AUDIT-CALLS-F4 | availability | A route that is missing for over `maxProcessingTime` refuses every call, and a redrive replays the refusal | A redrive makes that call again. `redriveSendsACallThatAMissingRouteHasRefused` |
 | AUDIT-CALLS-F5 | availability | A clean stop of all nodes counted as a failover. Of 12 calls that had only had 429, all 12 declines after the restart were treated as following an unknown attempt | A stopping leader records its attempts also without a successor: 24 of 24 were plain refusals. `shutdownOfAllNodes*` |
 
 The first fix for F5 failed its test. A stopping node was elected, and stopped before it had resumed any call, so its row lacked
@@ -29,7 +29,7 @@ at 57d229ee (F4).
 | --- | --- |
 | Refuse only once the service has answered another call | A service with little traffic would again get a final 404 for hours |
 | Refuse only a 404 with a JSON body | Gateways and frameworks send JSON for a missing route too |
-| A redrive resends a last call that 404, 405 or a redirect has refused | The likely fix, and not built. The journal does not store the verdict, and it would not cover `callAsync` or a caught refusal |
+| A redrive resends a last call that 404, 405 or a redirect has refused | Built. The journal does not store the verdict, so the status decides. It does not cover `callAsync` or a caught refusal |
 
 ## What held
 

@@ -14,6 +14,6 @@ regression if both ends hung.
 
 **Cost.** While deferred calls wait, each queue of such retries has only a sixteenth of the slots.
 
-**Still open.** With 32 hanging, 16 healthy and 16 hanging calls, the last healthy one is sent after 35 s (37 s before the
-regression). `healthyCallsWithinABurstAreSentWithinFourTimeouts` shows that as an expected failure. With 48 hanging and 200 healthy
+**Left by that fix, and closed by [three queues](../call-queues.md).** With 32 hanging, 16 healthy and 16 hanging calls, the last healthy one is sent after 35 s (37 s before the
+regression). `healthyCallsWithinABurstAreSentWithinFourTimeouts` showed that. With 48 hanging and 200 healthy
 calls in random order it takes 8.6 s, just above the tester's limit of four timeouts; the simulated order stays within that limit.

@@ -92,7 +92,7 @@ public final class KeyCommands {
    * call is resolved once, so its id serves as the command's.
    */
   public void resolveCall(KeyId keyId, Request.ResolveCall request) {
-    callResults.resolveCall(keyId, request);
+    callResults.resolveCall(keyId, request, runQueue.isHeld(keyId));
     long callIdBits = UUID.fromString(request.callId()).getMostSignificantBits();
     idempotencyKeys.putLastCommandId(keyId, (callIdBits >>> 1) | 1);
   }
@@ -174,7 +174,8 @@ public final class KeyCommands {
   }
 
   private void redriveDeadLetter(KeyRow row, long invocationId) {
-    Invocation invocation = deadLetters.remove(row.id, invocationId).toRedriven();
+    Invocation invocation =
+        deadLetters.remove(row.id, invocationId).withoutUnroutedCall().toRedriven();
     keys.appendUnqueuedInput(row, invocation);
     keys.save(row);
     recorder.reportRedriven(row.id, invocation);

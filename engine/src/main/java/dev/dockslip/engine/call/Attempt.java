@@ -16,11 +16,13 @@ final class Attempt {
   final AtomicReference<Delivery> delivery = new AtomicReference<>(Delivery.STARTED);
   final PendingCall call;
   final Priority priority;
+  final boolean isFailing;
+  final boolean isFromBurst;
 
   /** Whether the call was taken from the back of its queue. */
   final boolean wasNewest;
 
-  /** Whether {@link SlotReserve} counts the attempt as one that may time out. */
+  /** Whether {@link ServiceLimiter} counts the attempt as one that may time out. */
   boolean isRestricted;
 
   /** The time at which the request was passed to the transport. */
@@ -52,5 +54,7 @@ final class Attempt {
     this.wasNewest = wasNewest;
     this.call = call;
     priority = call.getPriority();
+    isFailing = call.isFailing();
+    isFromBurst = call.isInBurst;
   }
 }

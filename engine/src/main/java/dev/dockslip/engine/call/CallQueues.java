@@ -216,11 +216,11 @@ public final class CallQueues {
    */
   public void saveAttempts() {
     for (ActiveCall call : activeCalls.values()) {
-      if (journal.isEntryFull() || journal.isCongested()) {
-        break;
+      call.releaseWindowSlot();
+      if (!journal.isEntryFull() && !journal.isCongested()) {
+        call.completeRow();
+        call.saveAttempts();
       }
-      call.completeRow();
-      call.saveAttempts();
     }
     queues.values().forEach(queue -> queue.evictedCalls.startScanIfNeeded());
     queues.values().forEach(CallQueue::refillIfDue);
@@ -428,8 +428,8 @@ public final class CallQueues {
       }
     }
 
-    /** Waits until the count has grown by a quarter, so the writes are logarithmic in it. */
-    void saveAttempts() {
+    /** Moves a failed call to the budget of failing calls, or to disk. It writes nothing yet. */
+    void releaseWindowSlot() {
       if (pendingCall.getLastFailure().isEmpty()) {
         return;
       }
@@ -438,6 +438,13 @@ public final class CallQueues {
         queue.window.addProbeSlot();
       }
       evictIfNeeded();
+    }
+
+    /** Waits until the count has grown by a quarter, so the writes are logarithmic in it. */
+    void saveAttempts() {
+      if (pendingCall.getLastFailure().isEmpty()) {
+        return;
+      }
       if (hasUnstoredRetryTime
           || getAttempts().count() > storedAttemptCount + storedAttemptCount / 4) {
         storeAttempts();

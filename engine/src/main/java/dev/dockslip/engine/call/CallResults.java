@@ -108,8 +108,11 @@ public final class CallResults {
   /**
    * Records an operator's result of an unresolved call, or of the call whose unknown outcome has
    * paused the key. Any other call may still be sent, or has a result that a handler has acted on.
+   *
+   * @param isRunPending whether the key has a detached run or a backoff, as an operator's pause
+   *     allows
    */
-  public void resolveCall(KeyId keyId, Request.ResolveCall request) {
+  public void resolveCall(KeyId keyId, Request.ResolveCall request, boolean isRunPending) {
     RequestException.validate(() -> Limits.checkPayload("the call's result", request.body()));
     AttemptResult.Definite result =
         new AttemptResult.Definite(request.refusalStatus(), request.body());
@@ -117,7 +120,7 @@ public final class CallResults {
     byte[] rowKey = createExpiredKey(keyId, request.callId());
     byte[] value = journal.get(rowKey);
     if (value == null) {
-      resolveUnknownOutcome(row, request.callId(), result);
+      resolveUnknownOutcome(row, request.callId(), result, isRunPending);
       return;
     }
 
@@ -131,9 +134,10 @@ public final class CallResults {
     deliverResult(row, call, result);
   }
 
-  private void resolveUnknownOutcome(KeyRow row, String callId, AttemptResult.Definite result) {
+  private void resolveUnknownOutcome(
+      KeyRow row, String callId, AttemptResult.Definite result, boolean isRunPending) {
     Invocation invocation =
-        isPausedByFailure(row) && !row.isPausedByOperator ? keys.getOpenInvocation(row) : null;
+        isPausedByFailure(row) && !isRunPending ? keys.getOpenInvocation(row) : null;
     JournaledCall call = invocation == null ? null : invocation.findLastCall();
     if (invocation == null
         || call == null
@@ -150,7 +154,7 @@ public final class CallResults {
         CallOrigin.UNKNOWN.withVersion(invocation.pin().version()),
         result);
     keys.putOpenInvocation(row, invocation.withLastCallResult(result).withFailureCount(0));
-    row.isSuspended = false;
+    row.isSuspended = row.isPausedByOperator;
     row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
     keys.save(row);
   }

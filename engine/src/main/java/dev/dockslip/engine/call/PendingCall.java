@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A committed request, and the state of its attempts on this node. */
 public final class PendingCall {
-  /** A call that has had this many attempts is {@link Priority#FAILING}. */
+  /** A call that has had this many attempts is failing, possibly because of its own request. */
   private static final int FAILING_ATTEMPT_COUNT = 3;
 
   final CallOwner owner;
@@ -40,8 +40,11 @@ public final class PendingCall {
   /** Whether the last attempt has failed after more than half of its timeout. */
   volatile boolean hasFailedSlowly;
 
-  /** Whether the next attempt has {@link Priority#DEFERRED}. */
-  boolean isDeferred;
+  /** Whether {@link LiveCalls} holds the call back, because one that arrived with it timed out. */
+  boolean isInBurst;
+
+  /** The position among the calls that have become due. */
+  long dueSequence;
 
   /** The attempts before the call was evicted from memory. */
   private long earlierAttemptCount;
@@ -253,14 +256,19 @@ public final class PendingCall {
     isRepeating = false;
   }
 
+  /** Returns this leader's attempts, and those from before an eviction. */
+  long getTotalAttemptCount() {
+    return earlierAttemptCount + getAttemptCount();
+  }
+
+  boolean isFailing() {
+    return getTotalAttemptCount() >= FAILING_ATTEMPT_COUNT;
+  }
+
   Priority getPriority() {
-    if (earlierAttemptCount + getAttemptCount() >= FAILING_ATTEMPT_COUNT) {
-      return hasFailedSlowly ? Priority.HANGING : Priority.FAILING;
-    } else if (hasFailedSlowly) {
+    if (hasFailedSlowly) {
       return Priority.TIMED_OUT;
-    } else if (isDeferred) {
-      return Priority.DEFERRED;
     }
-    return isBacklog ? Priority.BACKLOG : Priority.LIVE;
+    return isBacklog || isFailing() ? Priority.BACKLOG : Priority.LIVE;
   }
 }

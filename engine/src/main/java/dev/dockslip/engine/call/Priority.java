@@ -2,19 +2,10 @@ package dev.dockslip.engine.call;
 
 /** The classes of one service's calls. Each waits in a queue of its own. */
 enum Priority {
+  /** First attempts, and the first two retries after fast failures. */
   LIVE,
-  /** The calls of overdue timers. */
+  /** The calls of overdue timers, followed by the calls that keep failing fast. */
   BACKLOG,
-  /** Calls that have failed repeatedly, possibly because of their own requests. */
-  FAILING,
-  /** Calls that still wait when one that arrived with them has timed out. */
-  DEFERRED,
-  /** Calls that have failed once or twice, and whose last attempt has held its slot for long. */
-  TIMED_OUT,
-  /** Like {@link #FAILING}, but the last attempt has held its slot for long. */
-  HANGING;
-
-  boolean isLikelyToTimeOut() {
-    return this == DEFERRED || this == TIMED_OUT || this == HANGING;
-  }
+  /** Calls whose last attempt has held its slot for over half of the timeout. */
+  TIMED_OUT
 }

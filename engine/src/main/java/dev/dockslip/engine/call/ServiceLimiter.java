@@ -2,19 +2,32 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.ServicePolicy;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's concurrency limits for one service, which double as circuit breakers. Each failure
- * lowers a limit by one. At one, single probes go out, spaced apart.
+ * lowers a limit by one. At one, single probes go out, spaced apart. See journal/call-queues.md.
  *
- * <p>The failures of {@link Priority#FAILING} calls say little about the service, so they lower
- * only the limit of those calls. An answer raises that limit by one, and restores the overall
- * limit. See journal/failing-calls.md.
+ * <p>The retries of failing and timed-out calls say little about the service, so each kind lowers
+ * only a limit of its own. An answer raises those by one, and restores the overall limit.
  *
- * <p>Calls whose attempts time out would hold every slot that they can get. They never get all the
- * slots of other calls, and do not count against those calls' lowered limits.
+ * <p>An attempt cannot be preempted. <em>Restricted</em> attempts, which are likely to time out,
+ * therefore leave a quarter of the slots to new calls, and do not count against their lowered
+ * limit.
  */
 final class ServiceLimiter {
+  /**
+   * The first timeouts may be those of a burst of bad requests, and probes would need a timeout for
+   * each. They lower the overall limit only after this many times its slots have had no answer.
+   */
+  private static final int TOLERATED_TIMEOUT_ROUND_COUNT = 4;
+
+  /**
+   * Restricted attempts without an answer fill their slots over this fraction of the timeout, so
+   * that calls that are still being read from the disk find a slot too.
+   */
+  private static final int RAMP_TIMEOUT_DIVISOR = 10;
+
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** After this long, a failure says nothing about the service any more. */
@@ -22,52 +35,61 @@ final class ServiceLimiter {
 
   private final Limit overallLimit;
   private final Limit failingLimit;
-  private final Limit hangingLimit;
-  private int timedOutSlotCount;
-  private int deferredSlotCount;
-  private int restrictedSlotCount;
+  private final Limit timedOutLimit;
+  private final int maxRestrictedCount;
+
+  /** The slots that timed-out calls may use although other calls need them. */
+  private final int minTimedOutCount;
+
+  private final long restrictedIntervalNanos;
+  private long nextRestrictedNanos;
+  private int restrictedCount;
   private long consecutiveFailureCount;
   private long lastFailureNanos;
 
-  ServiceLimiter(ServicePolicy policy) {
-    overallLimit = new Limit(policy.maxConcurrency());
-    int failingSlotCount =
-        Math.ceilDiv(policy.maxConcurrency(), ServiceQueue.BACKLOG_TURN_INTERVAL);
-    failingLimit = new Limit(failingSlotCount);
-    hangingLimit = new Limit(Math.max(1, failingSlotCount - Math.ceilDiv(failingSlotCount, 4)));
+  ServiceLimiter(ServicePolicy policy, long nowNanos) {
+    int slotCount = policy.maxConcurrency();
+    overallLimit = new Limit(slotCount);
+    failingLimit = new Limit(Math.ceilDiv(slotCount, 4));
+    timedOutLimit = new Limit(Math.ceilDiv(slotCount, 2));
+    maxRestrictedCount = Math.max(1, slotCount - Math.ceilDiv(slotCount, 4));
+    minTimedOutCount = Math.ceilDiv(slotCount, 16);
+    restrictedIntervalNanos =
+        policy.timeout().toNanos() / RAMP_TIMEOUT_DIVISOR / maxRestrictedCount;
+    nextRestrictedNanos = nowNanos;
   }
 
-  /** Returns how many more attempts of {@code priority} may start. See {@link SlotReserve}. */
-  int countFreeSlots(Priority priority, boolean isRestricted, long nowNanos) {
-    int slowSlotCount =
-        isRestricted
-            ? timedOutSlotCount + deferredSlotCount + hangingLimit.usedSlotCount
-            : restrictedSlotCount;
-    return switch (priority) {
-      case LIVE, BACKLOG -> overallLimit.countFreeSlots(slowSlotCount, nowNanos);
-      case FAILING ->
-          Math.min(
-              overallLimit.countFreeSlots(slowSlotCount, nowNanos),
-              failingLimit.countFreeSlots(hangingLimit.usedSlotCount, nowNanos));
-      // Each end of that queue has a probe of its own.
-      case DEFERRED ->
-          overallLimit.countFreeSlots(
-              timedOutSlotCount + hangingLimit.usedSlotCount + Math.min(1, deferredSlotCount),
-              nowNanos);
-      case TIMED_OUT ->
-          Math.min(
-              overallLimit.countFreeSlots(0, nowNanos),
-              Math.ceilDiv(overallLimit.maxSlotCount, 2) - timedOutSlotCount);
-      case HANGING ->
-          Math.min(
-              Math.min(
-                  overallLimit.countFreeSlots(0, nowNanos),
-                  hangingLimit.countFreeSlots(0, nowNanos)),
-              failingLimit.maxSlotCount - failingLimit.usedSlotCount);
-    };
+  /** Returns how many more attempts like that of {@code call} may start. */
+  int countFreeSlots(PendingCall call, boolean isRestricted, int waitingLiveCount, long nowNanos) {
+    int exemptCount = isRestricted ? timedOutLimit.usedSlotCount : restrictedCount;
+    int count = overallLimit.maxSlotCount - overallLimit.usedSlotCount;
+    if (isRestricted) {
+      count =
+          allowsRestrictedAttempt(nowNanos)
+              ? Math.min(count, maxRestrictedCount - restrictedCount)
+              : 0;
+    }
+    if (call.getPriority() == Priority.TIMED_OUT) {
+      int spareCount =
+          Math.max(
+              minTimedOutCount - timedOutLimit.usedSlotCount,
+              maxRestrictedCount - overallLimit.usedSlotCount - waitingLiveCount);
+      return Math.min(Math.min(count, spareCount), timedOutLimit.countFreeSlots(0, nowNanos));
+    }
+    count = Math.min(count, overallLimit.countFreeSlots(exemptCount, nowNanos));
+    return call.isFailing() ? Math.min(count, failingLimit.countFreeSlots(0, nowNanos)) : count;
   }
 
-  void acquireSlot(Attempt attempt) {
+  boolean allowsRestrictedAttempt(long nowNanos) {
+    return restrictedCount < maxRestrictedCount && nowNanos - nextRestrictedNanos >= 0;
+  }
+
+  void acquireSlot(Attempt attempt, long nowNanos) {
+    if (attempt.isRestricted) {
+      // The node's ticks can be further apart than the interval.
+      long delayNanos = Math.max(nextRestrictedNanos - nowNanos, -PROBE_INTERVAL_NANOS);
+      nextRestrictedNanos = nowNanos + delayNanos + restrictedIntervalNanos;
+    }
     addUsedSlots(attempt, 1);
   }
 
@@ -95,32 +117,43 @@ final class ServiceLimiter {
 
   void onAnswer() {
     consecutiveFailureCount = 0;
+    nextRestrictedNanos -= restrictedIntervalNanos;
     overallLimit.addSlots(overallLimit.maxSlotCount);
     failingLimit.addSlots(1);
-    hangingLimit.addSlots(1);
+    timedOutLimit.addSlots(1);
   }
 
-  void onFailure(Priority priority, long nowNanos) {
+  void onFailure(Attempt attempt, long nowNanos) {
     consecutiveFailureCount++;
     lastFailureNanos = nowNanos;
-    Limit limit =
-        switch (priority) {
-          case LIVE, BACKLOG, DEFERRED, TIMED_OUT -> overallLimit;
-          case FAILING -> failingLimit;
-          case HANGING -> hangingLimit;
-        };
-    (isProbing() ? overallLimit : limit).removeSlot(nowNanos);
+    Limit limit = getOwnLimit(attempt);
+    // Each timeout of an at-most-once call is an unknown outcome, so none is tolerated.
+    boolean isTolerated =
+        attempt.call.hasFailedSlowly
+            && !attempt.call.isAtMostOnce()
+            && consecutiveFailureCount
+                <= (long) TOLERATED_TIMEOUT_ROUND_COUNT * overallLimit.maxSlotCount;
+    if (limit != null) {
+      limit.removeSlot(nowNanos);
+    }
+    if (limit == null ? !isTolerated : isProbing()) {
+      overallLimit.removeSlot(nowNanos);
+    }
+  }
+
+  private @Nullable Limit getOwnLimit(Attempt attempt) {
+    if (attempt.priority == Priority.TIMED_OUT) {
+      return timedOutLimit;
+    }
+    return attempt.isFailing ? failingLimit : null;
   }
 
   private void addUsedSlots(Attempt attempt, int count) {
-    Priority priority = attempt.priority;
-    restrictedSlotCount += attempt.isRestricted ? count : 0;
+    restrictedCount += attempt.isRestricted ? count : 0;
     overallLimit.usedSlotCount += count;
-    timedOutSlotCount += priority == Priority.TIMED_OUT ? count : 0;
-    deferredSlotCount += priority == Priority.DEFERRED ? count : 0;
-    hangingLimit.usedSlotCount += priority == Priority.HANGING ? count : 0;
-    if (priority == Priority.FAILING || priority == Priority.HANGING) {
-      failingLimit.usedSlotCount += count;
+    Limit limit = getOwnLimit(attempt);
+    if (limit != null) {
+      limit.usedSlotCount += count;
     }
   }
 
@@ -136,12 +169,11 @@ final class ServiceLimiter {
       slotCount = maxSlotCount;
     }
 
-    /** {@code exemptCount} of the used slots count only against the maximum. */
+    /** {@code exemptCount} of the used slots do not count. */
     int countFreeSlots(int exemptCount, long nowNanos) {
       return isProbing && nowNanos - nextProbeNanos < 0
           ? 0
-          : Math.max(
-              0, Math.min(slotCount - usedSlotCount + exemptCount, maxSlotCount - usedSlotCount));
+          : slotCount - usedSlotCount + exemptCount;
     }
 
     void addSlots(int count) {

@@ -11,12 +11,10 @@ import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumMap;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
@@ -53,8 +51,14 @@ final class ServiceQueue {
   /** While live calls wait, the other priorities together get one turn in this many. */
   static final int BACKLOG_TURN_INTERVAL = 4;
 
-  private static final List<Priority> LOWER_PRIORITIES =
-      Stream.of(Priority.values()).filter(priority -> priority != Priority.LIVE).toList();
+  /** The backoff reaches its maximum with this many attempts. */
+  private static final int MAX_RANKED_ATTEMPT_COUNT = 8;
+
+  /** A call with fewer failures is more likely to succeed. */
+  private static final Comparator<PendingCall> FEWEST_ATTEMPTS_FIRST =
+      Comparator.<PendingCall>comparingLong(
+              call -> Math.min(call.getTotalAttemptCount(), MAX_RANKED_ATTEMPT_COUNT))
+          .thenComparingLong(call -> call.dueSequence);
 
   /** A shorter {@code Retry-After} is not worth a write: a failover takes about as long. */
   private static final long MIN_STORED_DELAY_MILLIS = 2_000;
@@ -62,20 +66,17 @@ final class ServiceQueue {
   /** Results that commit further apart than this no longer delay a handover or shutdown. */
   private static final long MAX_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Calls that are submitted within this fraction of the timeout count as one burst. */
-  private static final int BURST_TIMEOUT_DIVISOR = 100;
-
   private final Application.ServiceBinding service;
   private final ServiceLimiter limiter;
-  private final LiveCallOrder liveOrder;
-  private final SlotReserve slotReserve;
   private final BacklogAllowance backlogAllowance;
   private final PermitHolder livePermits;
   private final PermitHolder backlogPermits;
   private final EventLoop eventLoop;
   private final ServiceTransport transport;
   private final AttemptEvaluator evaluator;
-  private final Map<Priority, ArrayDeque<PendingCall>> dueCalls = new EnumMap<>(Priority.class);
+  private final LiveCalls liveCalls;
+  private final Queue<PendingCall> backlogCalls = new PriorityQueue<>(FEWEST_ATTEMPTS_FIRST);
+  private final Queue<PendingCall> timedOutCalls = new PriorityQueue<>(FEWEST_ATTEMPTS_FIRST);
   private final PriorityQueue<PendingCall> delayedCalls =
       new PriorityQueue<>(
           (first, second) -> Long.signum(first.nextAttemptNanos - second.nextAttemptNanos));
@@ -107,6 +108,7 @@ final class ServiceQueue {
   private long lastCommitNanos;
 
   private final ResponseBudget responseBudget;
+  private long dueCount;
   private long sentCount;
   private long tickNanos;
   private long sweepNanos;
@@ -127,9 +129,8 @@ final class ServiceQueue {
     responseBudget = new ResponseBudget(responsePool);
     this.service = service;
     backlogAllowance = new BacklogAllowance(backgroundBudget, eventLoop.getNanoTime());
-    limiter = new ServiceLimiter(service.policy());
-    liveOrder = new LiveCallOrder(service.policy());
-    slotReserve = new SlotReserve(service.policy());
+    limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
+    liveCalls = new LiveCalls(service.policy());
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
@@ -155,9 +156,9 @@ final class ServiceQueue {
             : call.retryTime - call.owner.getClockBounds().getEarliestMillis(call.submitNanos);
     if (delayMillis > 0) {
       delayCall(call, Math.min(delayMillis, AttemptEvaluator.MAX_RETRY_AFTER_MILLIS));
-    } else if (limiter.isProbing()) {
+    } else if (limiter.isProbing() && call.getPriority() == Priority.LIVE) {
       // The waiting calls may all fail by themselves, so the newest is the better probe.
-      getDueCalls(call.getPriority()).addFirst(call);
+      liveCalls.addFirst(call);
     } else {
       enqueueCall(call);
     }
@@ -219,8 +220,9 @@ final class ServiceQueue {
     markedAttempts.removeIf(attempt -> cancelIfUnsendable(attempt, nowNanos));
     if (nowNanos - sweepNanos >= SWEEP_INTERVAL_NANOS) {
       sweepNanos = nowNanos;
-      dueCalls.values().forEach(calls -> calls.removeIf(call -> endIfObsolete(call, nowNanos)));
-      delayedCalls.removeIf(call -> endIfObsolete(call, nowNanos));
+      liveCalls.removeCalls(call -> endIfObsolete(call, nowNanos));
+      Stream.of(backlogCalls, timedOutCalls, delayedCalls)
+          .forEach(calls -> calls.removeIf(call -> endIfObsolete(call, nowNanos)));
     }
     startAttempts();
   }
@@ -272,7 +274,9 @@ final class ServiceQueue {
   }
 
   private int countWaitingCalls() {
-    return dueCalls.values().stream().mapToInt(Queue::size).sum()
+    return liveCalls.getSize()
+        + backlogCalls.size()
+        + timedOutCalls.size()
         + delayedCalls.size()
         + countUnsentAttempts();
   }
@@ -281,8 +285,16 @@ final class ServiceQueue {
     return markingAttempts.size() + markedAttempts.size();
   }
 
-  private ArrayDeque<PendingCall> getDueCalls(Priority priority) {
-    return dueCalls.computeIfAbsent(priority, _ -> new ArrayDeque<>());
+  private Queue<PendingCall> getNextCalls(Priority priority, long nowNanos) {
+    return switch (priority) {
+      case LIVE ->
+          liveCalls.getNextCalls(
+              prefersNewest(priority, nowNanos),
+              limiter.allowsRestrictedAttempt(nowNanos),
+              nowNanos);
+      case BACKLOG -> backlogCalls;
+      case TIMED_OUT -> timedOutCalls;
+    };
   }
 
   private PermitHolder getPermits(Priority priority) {
@@ -290,7 +302,12 @@ final class ServiceQueue {
   }
 
   private void enqueueCall(PendingCall call) {
-    getDueCalls(call.getPriority()).add(call);
+    call.dueSequence = ++dueCount;
+    switch (call.getPriority()) {
+      case LIVE -> liveCalls.addLast(call);
+      case BACKLOG -> backlogCalls.add(call);
+      case TIMED_OUT -> timedOutCalls.add(call);
+    }
   }
 
   private void startAttempts() {
@@ -304,9 +321,8 @@ final class ServiceQueue {
       if (priority == null) {
         return;
       }
-      ArrayDeque<PendingCall> calls = getDueCalls(priority);
       boolean isNewest = prefersNewest(priority, nowNanos);
-      startAttempt(new Attempt(isNewest ? calls.removeLast() : calls.removeFirst(), isNewest));
+      startAttempt(new Attempt(getNextCalls(priority, nowNanos).remove(), isNewest));
     }
   }
 
@@ -326,59 +342,36 @@ final class ServiceQueue {
     return true;
   }
 
-  /** While the limiter probes, the newest calls are at the front of their queues. */
+  /** While the limiter probes, the newest live calls are at the front of their queue. */
   private boolean prefersNewest(Priority priority, long nowNanos) {
-    if (priority == Priority.DEFERRED) {
-      return liveOrder.prefersNewestDeferred();
-    }
     return priority == Priority.LIVE
         && !limiter.isProbing()
-        && (liveOrder.prefersNewest(nowNanos)
-            || (liveOrder.hasManyTimeouts(nowNanos) && !slotReserve.allowsRestrictedAttempt()));
+        && liveCalls.hasManyTimeouts(nowNanos)
+        && !(liveCalls.hasSlotForOldest() && limiter.allowsRestrictedAttempt(nowNanos));
   }
 
   /**
    * After many timeouts, calls that have queued up without an attempt are likely to time out too.
    */
   private boolean isRestricted(PendingCall call, long nowNanos) {
-    return call.getPriority().isLikelyToTimeOut()
-        || (liveOrder.hasManyTimeouts(nowNanos)
-            && call.getPriority() != Priority.FAILING
-            && call.getAttemptCount() == 0
+    return call.hasFailedSlowly
+        || (liveCalls.hasManyTimeouts(nowNanos)
+            && call.getTotalAttemptCount() == 0
             && isOld(call, nowNanos));
-  }
-
-  private boolean mayUseSlot(PendingCall call, long nowNanos) {
-    if (!isRestricted(call, nowNanos)) {
-      return true;
-    }
-    Priority priority = call.getPriority();
-    int precedingCount =
-        getDueCalls(Priority.LIVE).size()
-            + (priority == Priority.DEFERRED ? 0 : getDueCalls(Priority.DEFERRED).size());
-    return slotReserve.allowsRestrictedAttempt()
-        && (!priority.isLikelyToTimeOut()
-            || !liveOrder.hasManyTimeouts(nowNanos)
-            || slotReserve.hasSpareSlot(priority, precedingCount));
   }
 
   /** Returns the priority whose call starts next, or null if none can. */
   private @Nullable Priority choosePriority(long nowNanos) {
     boolean isLiveReady = prepareNextCall(Priority.LIVE, nowNanos);
-    List<Priority> readyPriorities = new ArrayList<>();
-    for (Priority priority : LOWER_PRIORITIES) {
-      if (prepareNextCall(priority, nowNanos)) {
-        readyPriorities.add(priority);
-      }
-    }
-    if (readyPriorities.isEmpty()) {
+    boolean isBacklogReady = prepareNextCall(Priority.BACKLOG, nowNanos);
+    boolean isTimedOutReady = prepareNextCall(Priority.TIMED_OUT, nowNanos);
+    if (!(isBacklogReady || isTimedOutReady)
+        || (++turnCount % BACKLOG_TURN_INTERVAL != 0 && isLiveReady)) {
       return isLiveReady ? Priority.LIVE : null;
     }
-    if (++turnCount % BACKLOG_TURN_INTERVAL != 0 && isLiveReady) {
-      return Priority.LIVE;
-    }
-    return readyPriorities.get(
-        Math.floorMod(turnCount / BACKLOG_TURN_INTERVAL, readyPriorities.size()));
+    return isBacklogReady && (!isTimedOutReady || turnCount / BACKLOG_TURN_INTERVAL % 2 == 0)
+        ? Priority.BACKLOG
+        : Priority.TIMED_OUT;
   }
 
   /**
@@ -386,21 +379,16 @@ final class ServiceQueue {
    * whether the next can start, and asks for permits if it lacks only that.
    */
   private boolean prepareNextCall(Priority priority, long nowNanos) {
-    Queue<PendingCall> calls =
-        prefersNewest(priority, nowNanos)
-            ? getDueCalls(priority).reversed()
-            : getDueCalls(priority);
-    while (!calls.isEmpty()) {
+    for (Queue<PendingCall> calls; !(calls = getNextCalls(priority, nowNanos)).isEmpty(); ) {
       PendingCall call = calls.element();
-      int slotCount = limiter.countFreeSlots(priority, isRestricted(call, nowNanos), nowNanos);
+      int slotCount =
+          limiter.countFreeSlots(call, isRestricted(call, nowNanos), liveCalls.getSize(), nowNanos);
       if (slotCount <= 0) {
         return false;
       } else if (endIfObsolete(call, nowNanos)) {
         calls.remove();
       } else if (!isSendable(call, nowNanos)) {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
-      } else if (!mayUseSlot(call, nowNanos)) {
-        return false;
       } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
         return false;
       } else if (isOld(call, nowNanos) && !backlogAllowance.allowsAttempt()) {
@@ -468,9 +456,8 @@ final class ServiceQueue {
 
   private void startAttempt(Attempt attempt) {
     attempt.isRestricted = isRestricted(attempt.call, eventLoop.getNanoTime());
-    limiter.acquireSlot(attempt);
-    liveOrder.countAttempt(attempt, 1);
-    slotReserve.countAttempt(attempt, 1);
+    limiter.acquireSlot(attempt, eventLoop.getNanoTime());
+    liveCalls.countAttempt(attempt, 1);
     backlogAllowance.countAttempt();
     AttemptMarker marker = attempt.call.marker;
     if (marker == null) {
@@ -515,8 +502,7 @@ final class ServiceQueue {
 
   private void releaseSlot(Attempt attempt) {
     limiter.releaseSlot(attempt);
-    liveOrder.countAttempt(attempt, -1);
-    slotReserve.countAttempt(attempt, -1);
+    liveCalls.countAttempt(attempt, -1);
   }
 
   private void sendAttempt(Attempt attempt) {
@@ -543,16 +529,11 @@ final class ServiceQueue {
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
-    call.isDeferred = false;
     if (call.hasFailedSlowly
-        && (attempt.priority == Priority.LIVE
-            || attempt.priority == Priority.BACKLOG
-            || attempt.priority == Priority.DEFERRED)
+        && attempt.priority != Priority.TIMED_OUT
+        && !attempt.isFailing
         && result instanceof AttemptResult.Ambiguous) {
-      liveOrder.recordTimeout(attempt, nowNanos);
-      if (liveOrder.hasManyTimeouts(nowNanos)) {
-        deferBurst(call);
-      }
+      liveCalls.recordTimeout(call, nowNanos);
     }
     switch (result) {
       case AttemptResult.Definite _, AttemptResult.Refused _ -> limiter.onAnswer();
@@ -561,7 +542,7 @@ final class ServiceQueue {
           AttemptResult.NotProcessed _,
           AttemptResult.ProvisionalRefusal _,
           AttemptResult.Unusable _ ->
-          recordFailure(attempt.priority, nowNanos);
+          recordFailure(attempt, nowNanos);
     }
     switch (evaluator.evaluateAttempt(attempt, result, nowNanos)) {
       case AttemptEvaluator.Complete(AttemptResult.CallOutcome outcome) -> {
@@ -597,24 +578,12 @@ final class ServiceQueue {
     responseBudget.endAttempt(attempt);
   }
 
-  /** Defers the oldest live calls if they arrived with {@code timedOutCall}. */
-  private void deferBurst(PendingCall timedOutCall) {
-    long burstNanos = timedOutCall.getTimeout().toNanos() / BURST_TIMEOUT_DIVISOR;
-    Queue<PendingCall> calls = getDueCalls(Priority.LIVE);
-    while (!calls.isEmpty()
-        && Math.abs(calls.element().submitNanos - timedOutCall.submitNanos) <= burstNanos) {
-      calls.element().isDeferred = true;
-      enqueueCall(calls.remove());
-    }
-  }
-
   /** The first probe is the newest call, as in {@link #submitCall}. */
-  private void recordFailure(Priority priority, long nowNanos) {
+  private void recordFailure(Attempt attempt, long nowNanos) {
     boolean wasProbing = limiter.isProbing();
-    limiter.onFailure(priority, nowNanos);
-    ArrayDeque<PendingCall> calls = getDueCalls(Priority.LIVE);
-    if (!wasProbing && limiter.isProbing() && !calls.isEmpty()) {
-      calls.addFirst(calls.removeLast());
+    limiter.onFailure(attempt, nowNanos);
+    if (!wasProbing && limiter.isProbing()) {
+      liveCalls.moveNewestToFront();
     }
   }
 

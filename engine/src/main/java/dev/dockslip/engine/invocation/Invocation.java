@@ -270,6 +270,28 @@ public record Invocation(
         asyncCallIds);
   }
 
+  /**
+   * Returns this dead letter without a last call that has found no route, so that a redrive makes
+   * that call again. It has had no effect, and no journaled request depends on it.
+   */
+  public Invocation withoutUnroutedCall() {
+    if (calls.isEmpty() || !calls.getLast().hasFoundNoRoute()) {
+      return this;
+    }
+    List<JournaledCall> keptCalls = List.copyOf(calls.subList(0, calls.size() - 1));
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        trigger,
+        keptCalls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount,
+        asyncCallIds);
+  }
+
   public Invocation toRedriven() {
     return new Invocation(
         id, time, clockUncertainty, trigger, calls, pin, 0, true, calls.size(), asyncCallIds);

@@ -10,7 +10,6 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -148,7 +147,6 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "dead letters after the redrive")
   void redriveSendsACallThatAMissingRouteHasRefused() {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
     eventHandler = (context, event) -> context.call("charge", PAYMENTS, event);
@@ -164,6 +162,33 @@ class CallRefusalTest extends SimulatedScenario {
     assertThat(awaitResult(client.getAdmin().listDeadLetters(1)))
         .as("dead letters after the redrive")
         .isEmpty();
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, 0, 1", "400, 1, 0"})
+  void redriveRepeatsNoOtherCall(int status, int expectedLetterCount, int expectedAttemptCount) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    eventHandler =
+        (context, _) -> {
+          context.call("hold", PAYMENTS, "hold");
+          context.abandonCall("hold");
+          context.call("charge", PAYMENTS, "charge");
+        };
+    services.responder =
+        attempt -> createResponse(attempt.request().equals("hold") ? 200 : status, "answer");
+    startCluster();
+    processEvent("key", "charge");
+    long invocationId = awaitResult(client.getAdmin().listDeadLetters(1)).getFirst().invocationId();
+    int attemptCount = services.getAttempts().size();
+
+    services.responder = _ -> createResponse(200, "charged");
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(1))).hasSize(expectedLetterCount);
+    assertThat(services.getAttempts()).hasSize(attemptCount + expectedAttemptCount);
+    assertThat(services.getCallIds()).hasSize(2);
   }
 
   @ParameterizedTest

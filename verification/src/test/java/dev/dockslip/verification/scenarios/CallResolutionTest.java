@@ -57,6 +57,21 @@ class CallResolutionTest extends SimulatedScenario {
   }
 
   @Test
+  void unknownOutcomeIsResolvedWhileAnOperatorHasAlsoPausedTheKey() {
+    startCall(ServicePolicy.DEFAULT.withAtMostOnceDelivery());
+    waitUntilPaused("key");
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key"));
+
+    resolveCall(VALID_RESPONSE);
+    runFor(Duration.ofSeconds(1));
+    assertThat(consumer.getEmitCount()).as("emits of the paused key").isZero();
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertEmits("key", "h1");
+    assertThat(services.getAttempts()).hasSize(1);
+  }
+
+  @Test
   void unknownOutcomeOfAnAsynchronousCallIsResolved() {
     textPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
     eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);

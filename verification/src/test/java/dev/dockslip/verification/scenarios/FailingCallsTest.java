@@ -111,7 +111,6 @@ class FailingCallsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "THROTTLE-F1", message = "healthy calls that were sent")
   void healthyCallsWithinABurstAreSentWithinFourTimeouts() {
     assertHealthyCallsOfBurstAreSent(
         /* leadingCount= */ 32,
@@ -230,7 +229,6 @@ class FailingCallsTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "THROTTLE-F3", message = "longest latency")
   void largeFailingCallsBeyondTheWindowDelayNoOtherCalls() {
     assertHealthyCallOvertakesLargeFailingCalls(/* failingCount= */ 400);
   }
