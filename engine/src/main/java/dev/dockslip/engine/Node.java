@@ -22,6 +22,7 @@ import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
 import dev.dockslip.engine.replication.SerialExecutor;
+import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
@@ -69,6 +70,7 @@ public final class Node {
 
   private final AtomicInteger leaderCount = new AtomicInteger();
   private final BackgroundBudget backgroundBudget;
+  private final AdmissionPermits admissionPermits;
   private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
 
   /** Whether this process has taken part in founding the cluster. */
@@ -120,6 +122,7 @@ public final class Node {
             environment,
             replication,
             this::listLedGroups);
+    admissionPermits = new AdmissionPermits(environment.workerScheduler().getThreadCount());
     backgroundBudget =
         new BackgroundBudget(
             environment.workerScheduler().getThreadCount(),
@@ -269,6 +272,7 @@ public final class Node {
         checkpointExecutor,
         leaderCount,
         backgroundBudget,
+        admissionPermits,
         scanPermits,
         new InvocationEnvironment(placement.clusterId(), application, previews),
         callScheduler,

@@ -14,6 +14,7 @@ import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Placement;
@@ -150,6 +151,7 @@ final class VirtualNode {
                 process,
                 new AtomicInteger(),
                 backgroundBudget,
+                new AdmissionPermits(/* permitCount= */ 1),
                 new Semaphore(1),
                 new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
                 callScheduler,

@@ -6,6 +6,7 @@ import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
@@ -39,6 +40,7 @@ public record NodeServices(
     Executor serialExecutor,
     AtomicInteger leaderCount,
     BackgroundBudget backgroundBudget,
+    AdmissionPermits admissionPermits,
     Semaphore scanPermits,
     InvocationEnvironment invocations,
     CallScheduler callScheduler,

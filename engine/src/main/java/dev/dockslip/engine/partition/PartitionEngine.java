@@ -6,6 +6,7 @@ import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
+import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.WorkClass;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
@@ -43,9 +44,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong mailboxRequestBytes = new AtomicLong();
   private final Runnable wakeAction;
+  private final AdmissionPermits.Holder permit;
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
-  private volatile boolean hasObligations;
   private volatile @Nullable Long rowsFullSinceNanos;
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
@@ -70,6 +71,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     handledNanos = eventLoop.getNanoTime();
     nextRoundNanos = handledNanos;
     wakeAction = services.environment().workerScheduler().register(this);
+    permit = services.admissionPermits().createHolder(wakeAction);
   }
 
   /** Runs {@code task} between two rounds. Thread-safe, like the other posting methods. */
@@ -162,11 +164,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public boolean hasObligations() {
-    return hasObligations;
-  }
-
-  @Override
   public boolean isReadingState(long threadId) {
     return readingThreadIds.contains(threadId);
   }
@@ -177,6 +174,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   synchronized void close() {
     isClosed = true;
+    permit.endRound(/* needsPermit= */ false);
     if (leadership != null) {
       leadership.close();
       leadership = null;
@@ -308,7 +306,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     startLeadingIfReady();
     flushLoopActions();
     if (leadership != null) {
-      leadership.getLeader().beginRound(handledNanos);
+      leadership.getLeader().beginRound(handledNanos, permit.beginRound());
     }
   }
 
@@ -331,8 +329,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       rowsFullSinceNanos = eventLoop.getNanoTime();
     }
     flushLoopActions();
-    hasObligations = readyClass == WorkClass.OBLIGATION;
-    if (readyClass != null || !mailbox.isEmpty()) {
+    permit.endRound(/* needsPermit= */ readyClass != null);
+    if (readyClass == WorkClass.OBLIGATION || !mailbox.isEmpty()) {
       wakeAction.run();
     }
   }

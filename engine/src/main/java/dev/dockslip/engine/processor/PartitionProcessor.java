@@ -225,8 +225,12 @@ public final class PartitionProcessor {
     }
   }
 
-  /** Starts a round. Every request that arrived before {@code handledNanos} has been handled. */
-  public void beginRound(long handledNanos) {
+  /**
+   * Starts a round. Every request that arrived before {@code handledNanos} has been handled.
+   *
+   * @param hasPermit if false, the round ends once it has no obligation left
+   */
+  public void beginRound(long handledNanos, boolean hasPermit) {
     clock.update();
     long handledTime = clock.getTimeAt(handledNanos);
     arrivals.advanceHandledTime(handledTime);
@@ -242,7 +246,8 @@ public final class PartitionProcessor {
     areHandlersStopped = partitionQuota.areHandlersStopped();
     scheduler.beginRound(
         handledTime - timers.getCurrentCursor().getFirstTime(),
-        context.host().getBackgroundBudget().getPartitionShare());
+        context.host().getBackgroundBudget().getPartitionShare(),
+        hasPermit);
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime(), handledNanos);
     }

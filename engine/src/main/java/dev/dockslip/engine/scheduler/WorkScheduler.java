@@ -80,6 +80,7 @@ public final class WorkScheduler {
       Arrays.stream(WorkClass.values()).map(ClassState::new).toArray(ClassState[]::new);
   private final ClassState[] orderedStates = states.clone();
   private final double nanosPerByte;
+  private boolean hasPermit;
   private int obligationWeight;
   private double backgroundShare = 1;
 
@@ -116,8 +117,13 @@ public final class WorkScheduler {
         });
   }
 
-  /** Starts a round, in which the background classes may use {@code newBackgroundShare} of time. */
-  public void beginRound(long timerLatenessMillis, double newBackgroundShare) {
+  /**
+   * Starts a round, in which the background classes may use {@code newBackgroundShare} of the time.
+   * Without one of the {@link AdmissionPermits}, other classes only get turns between obligations.
+   */
+  public void beginRound(
+      long timerLatenessMillis, double newBackgroundShare, boolean newHasPermit) {
+    hasPermit = newHasPermit;
     int doublingCount = Math.clamp(timerLatenessMillis / DOUBLING_MILLIS, 0, MAX_DOUBLING_COUNT);
     obligationWeight = BackgroundBudget.FOREGROUND_RATIO << doublingCount;
     backgroundShare = newBackgroundShare;
@@ -152,6 +158,9 @@ public final class WorkScheduler {
     }
     turnState = null;
     turnCostNanos = 0;
+    if (!hasPermit && !states[WorkClass.OBLIGATION.ordinal()].hasWork()) {
+      return false;
+    }
     Arrays.sort(orderedStates, LARGEST_DEFICIT_FIRST);
     for (ClassState state : orderedStates) {
       if (mayRun(state) && state.selectSource()) {

@@ -19,14 +19,6 @@ public interface PartitionWorker {
   /** Takes the result of {@code run}. If the run was detached, this also wakes the worker. */
   void complete(HandlerRun run);
 
-  /**
-   * Returns whether the last batch has left work with a deadline, which should precede the input of
-   * other partitions. Never blocks.
-   */
-  default boolean hasObligations() {
-    return false;
-  }
-
   /** Returns whether a handler on {@code threadId} is inside a read of state. Never blocks. */
   boolean isReadingState(long threadId);
 }

@@ -219,7 +219,7 @@ class JournalScanTest {
 
   private void runEvent(PartitionProcessor leader, String key, int eventBytes) {
     fixture.submitEvent(leader, key, "id" + ++submittedCount, new byte[eventBytes]);
-    leader.beginRound(fixture.nowNanos);
+    leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
     Execution run = leader.startNextRun();
     run.execute();
     leader.completeRun(run);

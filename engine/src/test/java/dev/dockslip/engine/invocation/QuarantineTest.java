@@ -218,7 +218,7 @@ class QuarantineTest {
 
   private Execution startRunAfter(Duration delay) {
     fixture.nowNanos += delay.toNanos();
-    leader.beginRound(fixture.nowNanos);
+    leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
     return leader.startNextRun();
   }
 

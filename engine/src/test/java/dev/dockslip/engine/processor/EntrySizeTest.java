@@ -43,7 +43,7 @@ class EntrySizeTest {
     List<Execution> runs = new ArrayList<>();
     for (String key : listKeysOfFirstPartition(300)) {
       fixture.submitEvent(leader, key, "id", new byte[0]);
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       runs.add(requireNonNull(leader.startNextRun()));
       leader.detachRun(runs.getLast());
       fixture.finishRound(leader);

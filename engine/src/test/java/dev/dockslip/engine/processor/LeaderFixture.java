@@ -84,7 +84,7 @@ public final class LeaderFixture {
 
   /** Runs one round, and commits its entry. */
   public void runRound(PartitionProcessor leader) {
-    leader.beginRound(nowNanos);
+    leader.beginRound(nowNanos, /* hasPermit= */ true);
     for (Execution run; (run = leader.startNextRun()) != null; ) {
       run.execute();
       leader.completeRun(run);

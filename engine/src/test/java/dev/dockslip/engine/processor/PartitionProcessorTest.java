@@ -31,7 +31,7 @@ class PartitionProcessorTest {
       byte[] event = new byte[EVENT_BYTES];
       new SplittableRandom(number).nextBytes(event);
       fixture.submitEvent(leader, "key" + number, "id", event);
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       runs.add(leader.startNextRun());
       leader.detachRun(runs.getLast());
       runs.getLast().execute();
@@ -40,7 +40,7 @@ class PartitionProcessorTest {
 
     for (int count = 0; count < 30; count++) {
       fixture.nowNanos += NodeSettings.DEFAULT.handlerTimeout().toNanos();
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       fixture.finishRound(leader);
     }
 
@@ -69,7 +69,7 @@ class PartitionProcessorTest {
 
     for (byte amount : new byte[] {1, 2, -50, 4}) {
       fixture.submitEvent(leader, "key", "id" + amount, new byte[] {amount});
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       Execution run = requireNonNull(leader.startNextRun());
       run.execute();
       leader.completeRun(run);
@@ -88,7 +88,7 @@ class PartitionProcessorTest {
     fixture.areRowsCold = true;
     for (String key : List.of("first", "second")) {
       fixture.submitEvent(leader, key, "id", new byte[1]);
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
     }
 
     fixture.loadCompletions.getLast().run();
@@ -107,7 +107,7 @@ class PartitionProcessorTest {
     List<Execution> runs = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
       fixture.submitEvent(leader, "key-" + index, "id", new byte[1]);
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       runs.add(leader.startNextRun());
       leader.detachRun(runs.getLast());
       fixture.finishRound(leader);
@@ -120,7 +120,7 @@ class PartitionProcessorTest {
     int liveRound = 0;
     while (leader.findReadyClass() != null) {
       roundCount++;
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       Execution run = leader.startNextRun();
       if (run != null) {
         liveRound = roundCount;

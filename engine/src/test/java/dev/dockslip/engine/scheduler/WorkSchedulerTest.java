@@ -23,6 +23,7 @@ class WorkSchedulerTest {
   private long logBytes;
   private long timerLatenessMillis;
   private double backgroundShare = 1;
+  private boolean hasPermit = true;
 
   @ParameterizedTest
   @CsvSource({"5, 5", "5, 2000", "2000, 5"})
@@ -98,6 +99,18 @@ class WorkSchedulerTest {
     assertThat(pages.usedNanos).isCloseTo((long) (5 * SECOND * share), withinPercentage(3));
   }
 
+  @Test
+  void inputWithoutAPermitRunsOnlyBetweenObligations() {
+    hasPermit = false;
+    Work input = new Work(ADMISSION, /* stepMicros= */ 10, /* stepBytes= */ 0);
+    runRound();
+    assertThat(input.stepCount).isZero();
+
+    Work timers = new Work(OBLIGATION, /* stepMicros= */ 10, /* stepBytes= */ 0);
+    runRounds(SECOND);
+    assertThat(input.usedNanos).isCloseTo(timers.usedNanos, withinPercentage(2));
+  }
+
   /** An idle partition runs again at the node's next tick. */
   private void runRounds(long durationNanos) {
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
@@ -108,7 +121,7 @@ class WorkSchedulerTest {
 
   private void runRound() {
     long endNanos = nowNanos + 2 * MILLISECOND;
-    scheduler.beginRound(timerLatenessMillis, backgroundShare);
+    scheduler.beginRound(timerLatenessMillis, backgroundShare, hasPermit);
     scheduler.recordUsage(nowNanos, logBytes);
     for (int count = 0; count < 4000 && nowNanos < endNanos && scheduler.selectStep(); count++) {
       scheduler.runStep();

@@ -195,7 +195,7 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     submitBacklog(2 * EngineLimits.DEFAULT.maxDetachedRunCount());
     while (leader.findReadyClass() != null) {
-      leader.beginRound(fixture.nowNanos);
+      leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
       for (Execution run; (run = leader.startNextRun()) != null; ) {
         leader.detachRun(run);
       }
@@ -214,7 +214,7 @@ class TimerOrderTest {
     runFor(Duration.ofMillis(1));
     processEvent("driver", "arm");
     fixture.nowNanos += TIMER_DELAY.toNanos();
-    leader.beginRound(fixture.nowNanos);
+    leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
 
     // Other partitions can exhaust the shared budget at any time: here, at the second page of
     // hints.
@@ -285,7 +285,7 @@ class TimerOrderTest {
     long handledNanos = fixture.nowNanos;
 
     fixture.nowNanos += NodeSettings.DEFAULT.handlerTimeout().toNanos();
-    leader.beginRound(handledNanos);
+    leader.beginRound(handledNanos, /* hasPermit= */ true);
     leader.completeDetachedRun(run);
     fixture.runUntilIdle(leader);
 
@@ -294,7 +294,7 @@ class TimerOrderTest {
 
   private Execution startDetachedRun() {
     submitEvent("driver", "work");
-    leader.beginRound(fixture.nowNanos);
+    leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
     Execution run = requireNonNull(leader.startNextRun());
     leader.detachRun(run);
     run.execute();
@@ -323,7 +323,7 @@ class TimerOrderTest {
     processEvent("driver", "arm");
     submitEvent(cancelledKey, "cancel");
     fixture.nowNanos += TIMER_DELAY.multipliedBy(2).toNanos();
-    leader.beginRound(fixture.nowNanos);
+    leader.beginRound(fixture.nowNanos, /* hasPermit= */ true);
     controlKey(Request.KeyAction.REDRIVE, invocationId);
     fixture.runUntilIdle(leader);
   }

@@ -58,8 +58,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
           Thread.ofPlatform().name("decoder").daemon().factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
-  private final RunQueue<Partition> runQueue =
-      new RunQueue<>(partition -> partition.worker.hasObligations(), System::nanoTime);
+  private final RunQueue<Partition> runQueue = new RunQueue<>();
   private final SlowRunPredictor predictor = new SlowRunPredictor();
   private final int threadCount;
   private final Duration handlerTimeout;
