@@ -25,3 +25,12 @@ The figures are the longest latency of a healthy call in `severalRoundsOfFirstAt
   still sets the burst aside, but within the live priority and its limit. Without a slot of its own, a healthy call at the burst's end took 11.5 s.
 - **The slots that timeouts free can be refilled at once.** With 3,000 hanging calls, all 768 restricted slots were taken within 20 ms, and the healthy calls
   that came from the disk next waited for another timeout: 20.2 s. The probes had hidden that. Those slots now fill over a tenth of the timeout.
+
+## Two tests that had each failed once
+
+Both are deterministic, but any change of timing gives them another history. We ran them with other seeds.
+
+| test | seeds that failed | cause | fix |
+| --- | --- | --- | --- |
+| `ResourceLimitTest.backlogOfOneKeyDoesNotBlockAnother`, with calls | 6 of 60; afterwards 0 of 100 | Each rewrite of a call's row dropped its samples and drew new ones. The key's estimate then fluctuated, and each low value admitted more input | A rewritten row keeps its samples |
+| `FailingCallsTest.callsThatWaitForARefusalBlockNoOthersAndEnd` | 1 of about 10 | Failed calls left the window only once it was full, and that takes up to a second. With three slots left, healthy calls waited on disk for each other | They leave it once it is half full |

@@ -41,7 +41,31 @@ The live p99 counts from the first firing, so it includes the resend, which took
 | The budget's signal | Commits that take 20 ms longer than the node's fastest recent one | [Commits over 20 ms](backlog-pacing.md), which keep a cluster with slow links at the floor for good. The wait for a thread, which misses a busy event loop or log |
 | How partitions divide it | Each may use the same fraction of its time | One token bucket. The partitions wake in order of their ids, so a storm in the first would starve a short inbox in the last |
 | Old calls | The budget divided by the cost of a call | No limit: in the prototype, 32,000 calls/s used the event loop and the HTTP threads, which no weight covers, and `service-outage` had a live p99 of 196 ms |
-| Obligations of one partition against input of another | A lead of 100 ms in the threads' queue | Strict priority, with which a burst in a few partitions stops all others |
+
+## Many partitions
+
+With 240 partitions, idle timers were 3.9 s late and first attempts waited up to 6.2 s. We had suspected the checkpoints. A trace with handlers of 1 ms showed no full rows,
+but every commit, answer to a query and loaded page waiting for a round of each other saturated partition, and a timer or call needs about four of those.
+
+| option | verdict |
+| --- | --- |
+| A lead of 100 ms in the threads' queue for a partition that has obligations left | Built first, and removed. Most obligations arrive in the mailbox while the partition already waits |
+| Shorter rounds | Not built. A round cannot be shorter than a handler, and smaller entries cost capacity |
+| Strict priority for obligations | Not built. A burst in all partitions would stop all input |
+| **As many permits for admission as there are threads** | Chosen. A partition without one leaves the threads' queue until its mailbox or its permit wakes it. Between obligations, its input keeps its weight |
+
+`bin/bench overload --partitions 120 --handler-micros 1000 --duration 25 --max-backlog 8`, with three nodes on three cores of a busy machine. These are single runs,
+at load averages of 30 to 240, so only the wait for a thread is beyond the noise:
+
+| | mean wait for a thread, ms | latest idle timer, s | longest wait of a call, s | longest latency of a light client, s | goodput, % |
+| --- | --- | --- | --- | --- | --- |
+| Shares | not traced | 1.5 | 1.5 | 3.9 | 111 |
+| Work classes, with the lead | 74 to 200 | 1.6 | 1.1 | 6.6 | 96 |
+| Work classes, with permits | 7 to 13 | 0.8 | 0.6 | 3.9 | 104 |
+
+**The light client still waits.** Its input queues behind the others' windows. A window starts at 64 inputs per partition, and shrinks only once that
+partition has a queue. Six clients on 240 partitions can thus send 92,000 inputs at once, which is 15 s of work at 6,300 events/s, close to the 18.5 s
+that we measured. The untried fix is one initial window per client and node.
 
 ## Wrong guesses
 

@@ -451,7 +451,7 @@ public final class CallQueues {
       }
     }
 
-    /** Moves a failed call to disk, if the budget of failing calls is full and other calls wait. */
+    /** Moves a failed call to disk, if the budget of failing calls is full and others need room. */
     private void evictIfNeeded() {
       CallWindow window = queue.window;
       if (window.canAddFailingCall() || !equals(activeCalls.get(sequence))) {
@@ -462,7 +462,7 @@ public final class CallQueues {
           isFailing
               ? queue.evictedCalls.isScanning()
                   && context.clock().getNanoTime() - loadNanos >= MIN_RESIDENCE_NANOS
-              : queue.hasSpilledCalls || window.isFull();
+              : queue.hasSpilledCalls || window.isHalfFull();
       if (isMemoryNeeded && stopCallback == null && pendingCall.isEvictable()) {
         stopAttempts(isFailing ? () -> {} : window::addProbeSlot);
         isEvicting = true;

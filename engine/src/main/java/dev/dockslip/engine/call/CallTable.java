@@ -42,7 +42,8 @@ public final class CallTable {
   }
 
   void add(byte[] rowKey, StoredCall call) {
-    putRow(rowKey, call);
+    journal.putBacklog(rowKey, call.writeTo(new ByteWriter(256)), call.keyId());
+    timeouts.add(call.getTimeoutTime(), rowKey);
     putIndexRow(rowKey, call);
     attemptRows.addCall(getSequence(rowKey), call);
   }
@@ -52,12 +53,14 @@ public final class CallTable {
   }
 
   void replace(byte[] rowKey, StoredCall call) {
-    removeRow(rowKey);
-    putRow(rowKey, call);
+    timeouts.remove(get(rowKey).getTimeoutTime(), rowKey);
+    journal.replaceBacklog(rowKey, call.writeTo(new ByteWriter(256)), call.keyId());
+    timeouts.add(call.getTimeoutTime(), rowKey);
   }
 
   StoredCall remove(byte[] rowKey) {
-    StoredCall call = removeRow(rowKey);
+    StoredCall call = StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKey)));
+    timeouts.remove(call.getTimeoutTime(), rowKey);
     journal.delete(createIndexKey(call.keyId(), call.request().callId()));
     attemptRows.removeCall(getSequence(rowKey), call);
     return call;
@@ -86,17 +89,6 @@ public final class CallTable {
 
   CallAttemptRows getAttemptRows() {
     return attemptRows;
-  }
-
-  private void putRow(byte[] rowKey, StoredCall call) {
-    journal.putBacklog(rowKey, call.writeTo(new ByteWriter(256)), call.keyId());
-    timeouts.add(call.getTimeoutTime(), rowKey);
-  }
-
-  private StoredCall removeRow(byte[] rowKey) {
-    StoredCall call = StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKey)));
-    timeouts.remove(call.getTimeoutTime(), rowKey);
-    return call;
   }
 
   private static byte[] createIndexKey(KeyId keyId, String callId) {

@@ -32,6 +32,10 @@ final class CallWindow {
     return callCount >= maxCallCount || callMemory.isExhausted();
   }
 
+  boolean isHalfFull() {
+    return callCount >= maxCallCount / 2 || callMemory.isHalfExhausted();
+  }
+
   /** Refilling in steps of a sixteenth shares the cost of one scan among many calls. */
   boolean isRefillDue() {
     return !isFull() && callCount <= maxCallCount - maxCallCount / 16;

@@ -178,6 +178,15 @@ public final class Journal implements RowReader, RowWriter {
     backlogSamples.attributeBytes(owner, key.length + value.getSize(), () -> key);
   }
 
+  /** Changes a row of {@code owner}. It keeps its samples, since new ones would add noise. */
+  public void replaceBacklog(byte[] key, ByteWriter value, KeyId owner) {
+    int addedBytes = value.getSize() - getExisting(key).length;
+    countBacklog(key, addedBytes);
+    delete(key);
+    insert(key, value.toByteArray());
+    backlogSamples.attributeBytes(owner, Math.max(0, addedBytes), () -> key);
+  }
+
   /** Deletes a row that {@link #putBacklog} added, and returns its value. */
   public byte[] removeBacklog(byte[] key) {
     byte[] value = getExisting(key);
