@@ -3,6 +3,7 @@ package dev.dockslip.archive.restore;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.engine.journal.DecodedEntry;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
@@ -37,7 +38,7 @@ final class PartitionRestore {
   /** Returns the checkpoint of the new timeline, which takes the index after the cut. */
   Checkpoint restoreRows(StateStore stateStore) throws IOException {
     try (PartitionStore store = installCheckpoint(stateStore)) {
-      RowCache rows = new RowCache(store, maxDirtyBytes);
+      RowCache rows = new RowCache(store, 2 * maxDirtyBytes, KeyId::isMainRowKey);
       applyLog(store, rows);
       reader.checkSummary(PartitionSummary.loadFrom(rows));
       PartitionHeader.recordRestore(
