@@ -12,6 +12,7 @@ import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
@@ -93,6 +94,7 @@ final class Bench {
         LocalCluster.builder(directory.getClusterDirectory())
             .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
             .jvmOptions(JavaCommand.readNodeOptions())
+            .jvmOptions(AotCacheBuilder.prepareLocalClusterOptions("benchmarks"))
             .jvmOptions(options.serverJvmOptions);
     workloadRun.configureApplication(builder);
     options.serverSettings.forEach(builder::setting);

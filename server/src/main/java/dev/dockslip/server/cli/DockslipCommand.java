@@ -6,6 +6,7 @@ import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.PlatformText;
 import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.logging.JsonLogProvider;
+import dev.dockslip.server.startup.HeapPopulator;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,6 +60,7 @@ public final class DockslipCommand {
           NodeCommands.MarkRestored.class,
           RecoverCommand.class,
           RecoveryCommands.SkipArchiveCheck.class,
+          BackupCommands.class,
           RestoreCommand.class,
           RecoveryCommands.EnableCalls.class);
 
@@ -86,6 +88,7 @@ public final class DockslipCommand {
     if (isServer) {
       AsyncStandardError.install();
       JsonLogProvider.install();
+      HeapPopulator.startIfRequested();
     }
     // Building the other subcommands would prolong every restart of a node.
     int exitStatus =

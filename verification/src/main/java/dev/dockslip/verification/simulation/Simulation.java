@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation;
 
 import dev.dockslip.api.Context;
 import dev.dockslip.engine.spi.HandlerRun;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -25,7 +26,9 @@ import dev.dockslip.verification.simulation.workload.Workload;
 import dev.dockslip.verification.simulation.workload.WorkloadContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +161,7 @@ public final class Simulation {
             new CompletedRun(
                 history,
                 scripts,
-                configuration.servicePolicy().idempotencyWindow(),
+                configuration.servicePolicy(),
                 configuration.faultTypes().contains(FaultType.CLOCK_JUMP),
                 health.getHealthySinceNanos(),
                 simulator.getNowNanos())));
@@ -215,6 +218,20 @@ public final class Simulation {
         new History.HandlerTimeout(key, run.getInvocationId(), simulator.getNowNanos()));
   }
 
+  /** Sums the highest terms of the key's founding partition and of all later partitions. */
+  private long sumTerms(KeyId key) {
+    Placement founding = cluster.getPlacement();
+    Map<Integer, Long> termsByPartition = new HashMap<>();
+    cluster.getNodes().stream()
+        .flatMap(node -> node.getStatus().stream())
+        .forEach(status -> termsByPartition.merge(status.partition(), status.term(), Math::max));
+    int keyPartition = founding.findPartition(key.key()).id();
+    founding.listGroups().stream()
+        .filter(group -> group.id() != keyPartition)
+        .forEach(group -> termsByPartition.remove(group.id()));
+    return termsByPartition.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   private void recordHandlerStart(
       KeyId key, Context context, InvocationReport.Trigger trigger, Command command) {
     long clockLagNanos =
@@ -227,7 +244,8 @@ public final class Simulation {
             command,
             simulator.getCurrentProcessId(),
             simulator.getNowNanos(),
-            simulator.getNowNanos() - clockLagNanos);
+            simulator.getNowNanos() - clockLagNanos,
+            sumTerms(key));
     history.handlerStarts.add(start);
     simulator.trace("handler", () -> start + " " + scripts.getScript(command.id()));
   }
