@@ -379,8 +379,12 @@ final class ServiceQueue {
    * whether the next can start, and asks for permits if it lacks only that.
    */
   private boolean prepareNextCall(Priority priority, long nowNanos) {
-    for (Queue<PendingCall> calls; !(calls = getNextCalls(priority, nowNanos)).isEmpty(); ) {
-      PendingCall call = calls.element();
+    while (true) {
+      Queue<PendingCall> calls = getNextCalls(priority, nowNanos);
+      PendingCall call = calls.peek();
+      if (call == null) {
+        return false;
+      }
       int slotCount =
           limiter.countFreeSlots(call, isRestricted(call, nowNanos), liveCalls.getSize(), nowNanos);
       if (slotCount <= 0) {
@@ -401,7 +405,6 @@ final class ServiceQueue {
         return preparePermit(priority, Math.min(calls.size(), slotCount), nowNanos);
       }
     }
-    return false;
   }
 
   /** Returns whether {@code priority} has a permit, and asks for {@code count} if not. */
