@@ -59,7 +59,9 @@ public enum Table {
   VIOLATION_COUNT(35),
   /** The key of a backlog row, index: a key that owns part of that row. */
   BACKLOG_SAMPLE(24),
-  /** Client id: a client that may hold input, for which timers wait. */
+  /**
+   * Client id: a client for whose input timers wait, and since when it owes an answer, if for long.
+   */
   KNOWN_CLIENT(40),
 
   /** One row, while calls are suspended: what a recovery or a restore has lost. */

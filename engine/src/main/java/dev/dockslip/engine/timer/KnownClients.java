@@ -9,6 +9,8 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.BufferedKey;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
@@ -22,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,9 @@ public final class KnownClients {
   /** A client that is less behind passes a due time sooner than keys are worth sending. */
   private static final long MIN_LAG_MILLIS = 100;
 
+  /** A longer wait for an answer is stored, so that a change of leader does not restart it. */
+  private static final long MAX_UNSTORED_WAIT_MILLIS = 1000;
+
   /** How long a silent client, or an outage, lowers the watermark at most. */
   private static final long EXPIRY_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
@@ -76,6 +82,9 @@ public final class KnownClients {
 
     /** Since when an answer is awaited, without this node's pauses. Null between two queries. */
     @Nullable Long awaitedNanos;
+
+    /** The {@link #awaitedNanos} that the client's row holds, if any. */
+    @Nullable Long storedAwaitedNanos;
 
     /** The inputs that its advancing producers submitted earlier have been accepted. */
     long acceptedTime;
@@ -124,8 +133,8 @@ public final class KnownClients {
         .scan(
             prefix,
             prefix,
-            (rowKey, _) -> {
-              addClient(Table.readFields(rowKey).readLong());
+            (rowKey, value) -> {
+              inheritWait(addClient(Table.readFields(rowKey).readLong()), value);
               return true;
             });
     heldWatermark = header.inputWatermark;
@@ -233,6 +242,8 @@ public final class KnownClients {
       if (isExpired) {
         clients.remove();
         context.journal().delete(createRowKey(client.id));
+      } else {
+        storeWait(client, silentMillis);
       }
       isAnyClientLagging |= client.isLagging && !client.isSilent;
       releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
@@ -369,6 +380,33 @@ public final class KnownClients {
     }
     client.session = session;
     return client;
+  }
+
+  private void storeWait(Client client, long silentMillis) {
+    Long awaitedNanos = silentMillis > MAX_UNSTORED_WAIT_MILLIS ? client.awaitedNanos : null;
+    if (!Objects.equals(awaitedNanos, client.storedAwaitedNanos)) {
+      client.storedAwaitedNanos = awaitedNanos;
+      byte[] value =
+          awaitedNanos == null
+              ? RowWriter.EMPTY_VALUE
+              : new ByteWriter().writeLong(handledTime - silentMillis).toByteArray();
+      context.journal().put(createRowKey(client.id), value);
+    }
+  }
+
+  /**
+   * Continues a predecessor's wait, up to the grace period, so a client is never forgotten early.
+   * After a longer outage the wait starts again, because the client may have returned meanwhile.
+   */
+  private void inheritWait(Client client, byte[] rowValue) {
+    if (rowValue.length > 0) {
+      long waitMillis =
+          clock.getOutageMillis() < graceMillis
+              ? Math.clamp(clock.getTime() - new ByteReader(rowValue).readLong(), 0, graceMillis)
+              : 0;
+      client.awaitedNanos = clock.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMillis);
+      client.storedAwaitedNanos = client.awaitedNanos;
+    }
   }
 
   private Client addClient(long clientId) {

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Producer;
@@ -7,38 +8,22 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A client that answers each query just within the grace period. */
+/** A client that answers each query just within the grace period, or not at all. */
 class SlowClientTimerTest extends SimulatedScenario {
   private static final Duration ANSWER_INTERVAL = Duration.ofMillis(2800);
   private static final int TIMER_COUNT = 300;
 
+  private @Nullable SimulatedClient slowClient;
   private long maxLatenessMillis;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void slowClientDelaysNoTimerBeyondTheDeadline(boolean submitsInput) {
-    eventHandler =
-        (context, event) -> {
-          if (!event.equals("work")) {
-            context.timers().set("check-in", Duration.ofMillis(100 * Long.parseLong(event)));
-          }
-        };
-    timerHandler =
-        (context, timer) -> {
-          long latenessMillis = Duration.between(timer.dueTime(), context.now()).toMillis();
-          maxLatenessMillis = Math.max(maxLatenessMillis, latenessMillis);
-          context.emit(LOG, "fired");
-        };
-    startCluster();
-    SimulatedClient slow = new SimulatedClient(cluster, "slow");
-    Producer slowProducer =
-        awaitResult(connectClient(slow).openProducerAsync(ProducerSettings.anonymous()));
-    for (int index = 0; index < TIMER_COUNT; index++) {
-      processEvent("key-" + index, Integer.toString(index));
-    }
+    Producer slowProducer = startClientAndTimers();
 
     for (int round = 0; round < 20; round++) {
       cluster.getNetwork().getOpenConnections().stream()
@@ -53,5 +38,42 @@ class SlowClientTimerTest extends SimulatedScenario {
 
     assertThat(consumer.getEmitCount()).isEqualTo(TIMER_COUNT);
     assertThat(maxLatenessMillis).as("lateness in ms").isLessThan(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 2900, 3400, 6000})
+  void handoverDoesNotRestartTheWaitForASilentClient(int silenceMillis) {
+    var _ = startClientAndTimers();
+
+    requireNonNull(slowClient).kill();
+    runFor(Duration.ofMillis(silenceMillis));
+    findLeader().startHandover();
+    runFor(Duration.ofSeconds(40));
+
+    assertThat(consumer.getEmitCount()).isEqualTo(TIMER_COUNT);
+    assertThat(maxLatenessMillis).as("lateness in ms").isLessThan(5000);
+  }
+
+  private Producer startClientAndTimers() {
+    eventHandler =
+        (context, event) -> {
+          if (!event.equals("work")) {
+            context.timers().set("check-in", Duration.ofMillis(100 * Long.parseLong(event)));
+          }
+        };
+    timerHandler =
+        (context, timer) -> {
+          long latenessMillis = Duration.between(timer.dueTime(), context.now()).toMillis();
+          maxLatenessMillis = Math.max(maxLatenessMillis, latenessMillis);
+          context.emit(LOG, "fired");
+        };
+    startCluster();
+    slowClient = new SimulatedClient(cluster, "slow");
+    Producer slowProducer =
+        awaitResult(connectClient(slowClient).openProducerAsync(ProducerSettings.anonymous()));
+    for (int index = 0; index < TIMER_COUNT; index++) {
+      processEvent("key-" + index, Integer.toString(index));
+    }
+    return slowProducer;
   }
 }
