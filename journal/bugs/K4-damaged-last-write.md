@@ -24,4 +24,4 @@ The first version renamed the generation link at every close, even if nothing ha
 
 **Test.** `LogTailDamageTest`. `LogCrashTest` no longer accepts the loss of the last batch.
 
-**Cost.** A commit waits for three fsyncs in a row instead of one.
+**Cost.** A commit waited for three fsyncs in a row instead of one. [One seal per batch](../commit-fsyncs.md) has since made that two.

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.log;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class BatchParity {
     int parityOffset = blocks.limit() - blockBytes;
     long[] parity = computeParity(blocks.slice(0, parityOffset), blockBytes);
     blocks.slice(parityOffset, blockBytes).asLongBuffer().put(parity);
+  }
+
+  /** Returns whether the last block of {@code blocks} is the parity of the others. */
+  static boolean hasParity(ByteBuffer blocks, int blockBytes) {
+    return Arrays.stream(computeParity(blocks, blockBytes)).allMatch(word -> word == 0);
   }
 
   /**

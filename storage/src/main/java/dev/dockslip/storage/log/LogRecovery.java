@@ -84,21 +84,28 @@ final class LogRecovery {
     }
     List<Segment> segments = findSegments(manifest);
     LogContents contents = new LogContents();
+    Segment head = segments.getLast();
+    // An invalid file may have held the next manifest, whose generation the link then records.
+    boolean hasInvalidFile = manifestStore.hasInvalidFile();
+    Manifest newestPossible = hasInvalidFile ? manifest.incrementGeneration() : manifest;
     long position;
     Condition condition;
     try (Arena arena = Arena.ofConfined()) {
       LogReplayer replayer = new LogReplayer(manifest, contents, disk.getBlockBytes(), arena);
       // A copy does not vote, so it may end before its seal like any older copy.
-      replayer.replaySegments(
-          segments, identity.isCopyOfOpenLog(manifest) ? 0 : manifest.sealedAddress());
+      boolean isCopyOfOpenLog =
+          identity.isCopyOfOpenLog(manifest) && identity.isCopyOfOpenLog(newestPossible);
+      replayer.replaySegments(segments, isCopyOfOpenLog ? 0 : manifest.sealedAddress());
+      replayer.verifyEnd(head, hasInvalidFile && !isCopyOfOpenLog);
       position = replayer.getPosition();
       condition = replayer.getCondition();
     }
     // If only the process died, the last batch may be readable without being durable.
-    Segment head = segments.getLast();
     head.file.handle().sync();
     identity.createFile();
-    boolean isCopy = !identity.matchesManifest(manifest);
+    boolean isCopy =
+        !identity.matchesManifest(
+            head.endAddress > manifest.sealedAddress() ? newestPossible : manifest);
 
     identity.prepareLink(isCopy);
     if (condition == Condition.INTACT && isCopy) {
@@ -107,7 +114,7 @@ final class LogRecovery {
     }
     Manifest newManifest =
         new Manifest(
-            manifest.generation() + 1,
+            newestPossible.generation() + 1,
             identity.computeFingerprint(),
             disk.createNonce(),
             head.endAddress,

@@ -26,6 +26,7 @@ final class LogReplayer {
   private final Arena arena;
   private long position;
   private Condition condition;
+  private @Nullable BatchHeader lastHeader;
 
   /** Holds the log's bytes from {@link #windowAddress} on, within one segment. */
   private ByteBuffer window = ByteBuffer.allocate(0);
@@ -81,6 +82,36 @@ final class LogReplayer {
     }
   }
 
+  /**
+   * Checks that no sealed batch follows the replayed ones, although one manifest file may be
+   * invalid, and leaves the proof of that for a restart after this one has torn a manifest file.
+   *
+   * <p>Only a batch that overwrites its predecessor's parity is sealed in a single file. An intact
+   * parity thus proves that no such batch became durable.
+   */
+  void verifyEnd(Segment head, boolean hasInvalidManifestFile) throws IOException {
+    BatchHeader header = lastHeader;
+    if (header == null
+        || header.address() < head.startAddress
+        || header.nonce() != manifest.nonce()
+        || head.endAddress != manifest.sealedAddress()) {
+      return;
+    }
+    int paddedBytes = Blocks.roundUp(header.batchBytes(), blockBytes);
+    ByteBuffer blocks = Blocks.allocateBuffer(arena, paddedBytes + blockBytes, blockBytes);
+    head.file.handle().read(header.address() - head.startAddress, blocks);
+    if (BatchParity.hasParity(blocks.rewind(), blockBytes)) {
+      return;
+    }
+    if (hasInvalidManifestFile) {
+      throw new CorruptLogException(
+          "a manifest file is damaged, and so is the batch at offset %d of %s that it may have sealed"
+              .formatted(head.getUsedBytes(), head.file.getName()));
+    }
+    BatchParity.writeParity(blocks, blockBytes);
+    head.file.handle().write(head.getUsedBytes(), blocks.slice(paddedBytes, blockBytes));
+  }
+
   private void replayBatches(Segment segment) throws IOException {
     for (BatchHeader header; (header = readHeader(segment, segment.endAddress)) != null; ) {
       ByteBuffer batch = readBytes(segment, header.address(), header.batchBytes());
@@ -93,6 +124,7 @@ final class LogReplayer {
         applyRecord(batch, start, header.address() + start, segment);
       }
       position = Math.max(position, header.position());
+      lastHeader = header;
       segment.endAddress += Blocks.roundUp(header.batchBytes(), blockBytes);
     }
   }

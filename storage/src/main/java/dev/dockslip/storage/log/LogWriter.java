@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is reported as durable only after a manifest has sealed it. Without that proof outside
  * the segment, damage to the newest batches would look like a write that never completed.
+ *
+ * <p>The seal goes to one manifest file if its batch overwrites the parity of a batch of this
+ * process, and to both otherwise. If one file is invalid, {@link LogReplayer} therefore tells from
+ * that parity whether the file can have held a newer seal. See journal/commit-fsyncs.md.
  */
 final class LogWriter {
   /** A batch is longer only if it holds a single record. */
@@ -28,7 +32,11 @@ final class LogWriter {
 
   /** {@code seal} is the manifest that is written after the batch's fsync. */
   private record Batch(
-      List<LogRecord> records, Segment segment, long address, int paddedBytes, Manifest seal) {}
+      List<LogRecord> records, Segment segment, long address, int paddedBytes, Manifest seal) {
+    boolean isFirstOfSegment() {
+      return address == segment.startAddress;
+    }
+  }
 
   private final DirectoryIdentity identity;
   private final IoScheduler scheduler;
@@ -39,6 +47,7 @@ final class LogWriter {
   private final int maxBatchBytes;
   private final long nonce;
   private final long openedGeneration;
+  private final long openedAddress;
   private final Deque<LogRecord> queuedRecords = new ArrayDeque<>();
   private final AtomicLong batchSyncCount = new AtomicLong();
   private Runnable batchHandler = () -> {};
@@ -78,6 +87,7 @@ final class LogWriter {
     manifest = log.manifest();
     nonce = manifest.nonce();
     openedGeneration = manifest.generation();
+    openedAddress = manifest.sealedAddress();
     writtenPosition = manifest.position();
     durablePosition = manifest.position();
   }
@@ -240,7 +250,11 @@ final class LogWriter {
         () -> {
           file.sync();
           batchSyncCount.incrementAndGet();
-          manifestStore.write(batch.seal());
+          if (batch.isFirstOfSegment() || batch.address() == openedAddress) {
+            manifestStore.write(batch.seal());
+          } else {
+            manifestStore.overwriteOlderFile(batch.seal());
+          }
           identity.recordProgress(openedGeneration, batch.seal().generation());
           scheduler.runOnEventLoop(() -> completeBatch(batch));
         });

@@ -63,6 +63,10 @@ record Manifest(
         generation + 1, fingerprint, nonce, sealedAddress, position, condition, segments);
   }
 
+  Manifest incrementGeneration() {
+    return createSuccessor(sealedAddress, position, condition, segments);
+  }
+
   int getEncodedBytes() {
     return FIXED_BYTES + segments.size() * SEGMENT_BYTES;
   }

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the manifest in two files, which are overwritten and synced one after the other. One of
- * them is therefore valid after any crash, and the log survives damage to either.
+ * Keeps the manifest in two files, of which only one is overwritten at a time. One of them is
+ * therefore valid after any crash. They are equal, or the newer one seals one more batch.
  */
 final class ManifestStore {
   static final List<String> FILE_NAMES = List.of("manifest-0", "manifest-1");
@@ -23,11 +23,12 @@ final class ManifestStore {
 
   private final int blockBytes;
 
-  /** In write order: the file that {@link #load} chose is last. */
+  /** In write order: the file with the newest manifest is last. */
   private final List<DiskFile> files = new ArrayList<>();
 
   private final Disk disk;
   private final AtomicLong syncCount = new AtomicLong();
+  private boolean hasInvalidFile;
 
   /** Opens both files, creating any that is missing. */
   ManifestStore(Disk disk) throws IOException {
@@ -42,6 +43,7 @@ final class ManifestStore {
   @Nullable Manifest load() throws IOException {
     Manifest first = readFile(0);
     Manifest second = readFile(1);
+    hasInvalidFile = first == null || second == null;
     boolean isFirstNewest =
         first != null && (second == null || first.generation() > second.generation());
     if (isFirstNewest) {
@@ -51,6 +53,11 @@ final class ManifestStore {
       file.sync();
     }
     return isFirstNewest ? first : second;
+  }
+
+  /** Returns whether {@link #load} found a torn or damaged file, which may have been the newer. */
+  boolean hasInvalidFile() {
+    return hasInvalidFile;
   }
 
   private @Nullable Manifest readFile(int fileIndex) throws IOException {
@@ -63,20 +70,25 @@ final class ManifestStore {
     }
   }
 
-  /** Writes {@code manifest} durably. */
+  /** Writes {@code manifest} durably to both files. */
   void write(Manifest manifest) throws IOException {
+    overwriteOlderFile(manifest);
+    overwriteOlderFile(manifest);
+  }
+
+  /** Writes {@code manifest} durably to the file that does not hold the newest manifest. */
+  void overwriteOlderFile(Manifest manifest) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = Blocks.allocateBuffer(arena, manifest.getEncodedBytes(), blockBytes);
       manifest.encode(buffer);
-      for (DiskFile file : files) {
-        file.write(0, buffer.rewind());
-        file.sync();
-        syncCount.incrementAndGet();
-      }
+      files.getFirst().write(0, buffer);
     }
+    files.getFirst().sync();
+    syncCount.incrementAndGet();
+    Collections.reverse(files);
   }
 
-  /** Returns the number of fsyncs that {@link #write} has completed. Any thread may call it. */
+  /** Returns the number of fsyncs that writes have completed. Any thread may call it. */
   long getSyncCount() {
     return syncCount.get();
   }

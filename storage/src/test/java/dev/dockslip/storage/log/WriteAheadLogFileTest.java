@@ -442,6 +442,21 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
     assertThat(segment).hasBinaryContent(original);
   }
 
+  /** The link then records a later generation than the remaining manifest. */
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest-0", "manifest-1"})
+  void staysIntactAfterDamageToEitherManifest(String name) throws Exception {
+    store.getLog(0).append(createEntry(2, 100));
+    flushAndWait();
+    store.getLog(0).append(createEntry(3, 100));
+    flushAndWait();
+    store.close();
+    Files.write(directory.resolve(name), new byte[4096]);
+
+    assertThat(openLog()).isEqualTo(Condition.INTACT);
+    checkEntries(0, 1, 3, 100);
+  }
+
   @Test
   void reportsATruncatedSegmentAndKeepsIt() throws Exception {
     store.close();
