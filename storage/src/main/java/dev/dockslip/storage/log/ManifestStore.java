@@ -43,7 +43,7 @@ final class ManifestStore {
   @Nullable Manifest load() throws IOException {
     Manifest first = readFile(0);
     Manifest second = readFile(1);
-    hasInvalidFile = first == null || second == null;
+    hasInvalidFile = (first == null) != (second == null);
     boolean isFirstNewest =
         first != null && (second == null || first.generation() > second.generation());
     if (isFirstNewest) {
@@ -55,7 +55,7 @@ final class ManifestStore {
     return isFirstNewest ? first : second;
   }
 
-  /** Returns whether {@link #load} found a torn or damaged file, which may have been the newer. */
+  /** Returns whether {@link #load} found one invalid file, which may have been the newer one. */
   boolean hasInvalidFile() {
     return hasInvalidFile;
   }
