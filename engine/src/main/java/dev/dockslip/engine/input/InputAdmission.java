@@ -176,7 +176,7 @@ public final class InputAdmission {
   public void flush() {
     finishBatchIfDone();
     if (producer != null && context.journal().hasOpenEntry()) {
-      producers.markChanged(producer);
+      producers.markAdvanced(producer);
     }
   }
 

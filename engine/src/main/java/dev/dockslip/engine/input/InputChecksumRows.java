@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of {@link Table#INPUT_CHECKSUMS}, for the batch in progress. They tell a repeated input
+ * The rows of {@link Table#INPUT_CHECKSUMS}. They tell a repeated input
  * from another event under a used position. For each of its inputs, a row holds
  *
  * <pre>
@@ -27,8 +27,6 @@ final class InputChecksumRows {
   private static final int MAX_ROW_BYTES = 4 << 10;
 
   private final Journal journal;
-  private final ByteWriter unwrittenRow = new ByteWriter();
-  private long unwrittenPosition;
 
   /** The row that the batch's previous comparison has read. */
   private final TreeMap<Long, Integer> checksumsByPosition = new TreeMap<>();
@@ -37,44 +35,37 @@ final class InputChecksumRows {
     this.journal = journal;
   }
 
-  /** Adds a new input. {@link #writeRow} must follow in the same log entry. */
-  void addInput(ProducerRow producer, Input input) {
-    int previousSize = unwrittenRow.getSize();
-    unwrittenRow
-        .writeVarint(input.position() - unwrittenPosition)
-        .writeInt(InputChecksum.computeChecksum(input, producer.comparesJson));
-    unwrittenPosition = input.position();
-    journal.reserveBytes(unwrittenRow.getSize() - previousSize);
-    if (unwrittenRow.getSize() >= MAX_ROW_BYTES) {
-      writeRow(producer);
-    }
+
+  /** Adds a new input to the producer's pending checksums. Returns whether they fill a row. */
+  boolean addInput(ProducerRow producer, Input input) {
+    int checksum = InputChecksum.computeChecksum(input, producer.comparesJson);
+    journal.reserveBytes(producer.pendingChecksums.addChecksum(input.position(), checksum));
+    return producer.pendingChecksums.getSize() >= MAX_ROW_BYTES;
   }
 
-  /** Writes the added inputs, if any. The row of {@code producer} must be written afterwards. */
+  /** Writes the pending checksums, if any. The same log entry must write the producer's row. */
   void writeRow(ProducerRow producer) {
-    if (unwrittenRow.getSize() == 0) {
+    if (producer.pendingChecksums.getSize() == 0) {
       return;
     }
     ChecksumRanges ranges = requireNonNull(producer.checksumRanges);
-    byte[] key =
-        startKey(producer, ranges.getCurrentStart()).writeLong(unwrittenPosition).toByteArray();
-    journal.reserveBytes(-unwrittenRow.getSize());
-    journal.insert(key, unwrittenRow.toByteArray());
+    long lastPosition = producer.pendingChecksums.getLastPosition();
+    byte[] key = startKey(producer, ranges.getCurrentStart()).writeLong(lastPosition).toByteArray();
+    byte[] value = producer.pendingChecksums.takeRow();
+    journal.insert(key, value);
     ranges
-        .addRow(key.length + unwrittenRow.getSize(), unwrittenPosition, producer.settledPosition)
+        .addRow(key.length + value.length, lastPosition, producer.settledPosition)
         .ifPresent(start -> journal.deletePrefix(startKey(producer, start).toByteArray()));
-    unwrittenRow.clear();
-    unwrittenPosition = 0;
   }
 
-  void endBatch(ProducerRow producer) {
-    writeRow(producer);
+  void endBatch() {
     checksumsByPosition.clear();
   }
 
   /**
    * Compares {@code input} with what its position has held. Returns null if that is the same event,
-   * and otherwise the status to report. A batch's comparisons are in position order.
+   * and otherwise the status to report. A batch's comparisons are in position order, and
+   * the producer has no pending checksums.
    */
   InputResult.@Nullable Status compareInput(ProducerRow producer, Input input) {
     OptionalLong rangeStart = requireNonNull(producer.checksumRanges).findStart(input.position());

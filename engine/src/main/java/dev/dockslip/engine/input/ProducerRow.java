@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a partition remembers of one producer. */
 public final class ProducerRow {
+  /** What has changed since a producer was last written. */
+  enum Change {
+    NONE,
+    /** Only what a {@link ProducerUpdateLog} stores. */
+    POSITIONS,
+    ROW
+  }
+
   private static final String CLIENT_PREFIX = "c";
   private static final String OUTBOX_PREFIX = "o";
 
@@ -28,7 +36,14 @@ public final class ProducerRow {
 
   private static final long REPLY_RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** An upper bound on the encoding of a row and of a checksum row's key, apart from their ids. */
+  private static final int ROW_OVERHEAD_BYTES = 192;
+
   final String id;
+
+  /** What writing this producer adds to a log entry at most, apart from its checksums. */
+  final int maxRowBytes;
+
   private final int maxDetailBytes;
   long epoch;
   long instanceId;
@@ -76,6 +91,12 @@ public final class ProducerRow {
   /** Null unless this is a named producer that has sent a batch at format 4. */
   @Nullable ChecksumRanges checksumRanges;
 
+  /** The checksums that have no row yet. Stored by the {@link ProducerUpdateLog}. */
+  final PendingChecksums pendingChecksums = new PendingChecksums();
+
+  /** What the open log entry must get for this producer. Not stored. */
+  Change change = Change.NONE;
+
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
@@ -96,6 +117,7 @@ public final class ProducerRow {
   ProducerRow(String id, byte @Nullable [] value, int maxDetailBytes) {
     this.id = id;
     this.maxDetailBytes = maxDetailBytes;
+    maxRowBytes = 2 * ByteWriter.measureString(id) + ROW_OVERHEAD_BYTES;
     if (value != null) {
       ByteReader reader = new ByteReader(value);
       int rowVersion = readRowVersion(reader);
@@ -242,6 +264,9 @@ public final class ProducerRow {
   }
 
   List<InputResult> takeBatchResults() {
+    if (batchResults.isEmpty()) {
+      return List.of();
+    }
     List<InputResult> results = batchResults;
     batchResults = new ArrayList<>();
     batchDetailBytes = 0;
@@ -249,6 +274,9 @@ public final class ProducerRow {
   }
 
   List<InputResult> takeLateResults() {
+    if (lateResults.isEmpty()) {
+      return List.of();
+    }
     List<InputResult> results = lateResults;
     lateResults = new ArrayList<>();
     lateDetailBytes = 0;

@@ -1,10 +1,10 @@
 package dev.dockslip.engine.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.input.ProducerRow.Change;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
@@ -28,6 +28,7 @@ import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -46,10 +47,11 @@ public final class ProducerTable implements InputOutcomes {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerTable.class);
 
   /** The approximate heap size of a cached producer. */
-  private static final int CACHED_PRODUCER_BYTES = 384;
+  private static final int CACHED_PRODUCER_BYTES = 448;
 
-  /** An upper bound on the encoding of a producer's row, apart from its id. */
-  private static final int ROW_OVERHEAD_BYTES = 192;
+
+  /** With more checksums in one entry, logging them twice would cost more than the rows do. */
+  private static final int MAX_UPDATE_CHECKSUM_BYTES = 128;
 
   private static final long EPHEMERAL_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -57,10 +59,11 @@ public final class ProducerTable implements InputOutcomes {
   private final Journal journal;
   private final InputResultRows results;
   private final InputChecksumRows checksums;
+  private final ProducerUpdateLog updates;
   private final MemoryAccount cacheMemory;
   private final LinkedHashMap<String, ProducerRow> cache =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-  private final Set<ProducerRow> changedProducers = new LinkedHashSet<>();
+  private final List<ProducerRow> changedProducers = new ArrayList<>();
 
   /**
    * Keeps the producers with waiting inputs, whose sessions an eviction would otherwise lose. They
@@ -83,6 +86,8 @@ public final class ProducerTable implements InputOutcomes {
     results = new InputResultRows(journal);
     checksums = new InputChecksumRows(journal);
     cacheMemory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
+    updates = new ProducerUpdateLog(journal, context.limits());
+    updates.replayRows(this::readProducer);
   }
 
   ProducerRow getProducer(String id) {
@@ -100,12 +105,12 @@ public final class ProducerTable implements InputOutcomes {
     return producer;
   }
 
-  /** Has {@code producer} written with the open log entry. */
-  void markChanged(ProducerRow producer) {
+  /** Has the positions of {@code producer} written with the open log entry. */
+  void markAdvanced(ProducerRow producer) {
     producer.lastRequestTime = context.clock().getTime();
-    scheduleWrite(producer);
+    // The archive reads the position of an outbox from its row.
+    scheduleChange(producer, ProducerRow.isOutbox(producer.id) ? Change.ROW : Change.POSITIONS);
   }
-
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
     checkName(request.producer());
 
@@ -131,7 +136,8 @@ public final class ProducerTable implements InputOutcomes {
     producer.epoch = epoch;
     producer.instanceId = instanceId;
     producer.recoveryId = journal.getHeader().recoveryId;
-    markChanged(producer);
+    producer.lastRequestTime = context.clock().getTime();
+    scheduleWrite(producer);
   }
 
   Response.ProducerState openNamedProducer(Request.OpenNamedProducer request, Session session) {
@@ -206,21 +212,28 @@ public final class ProducerTable implements InputOutcomes {
               .formatted(context.partition(), batch.producer(), batch.epoch()));
     }
     checkRefusalsAreKnown(producer, batch);
+    if (updates.isFull() || cacheMemory.isExhausted()) {
+      updates.compact(this::writeProducer);
+    }
     if (session.isOpen()) {
       producer.session = session;
     }
     if (batch.settledPosition() >= producer.settledPosition) {
       producer.settledPosition = batch.settledPosition();
-      producer.settledEpoch = producer.epoch;
+      if (producer.settledEpoch != producer.epoch) {
+        producer.settledEpoch = producer.epoch;
+        scheduleWrite(producer);
+      }
     }
     if (producer.isNamed()) {
       storeToken(producer, batch.token());
       if (producer.checksumRanges == null) {
         producer.checksumRanges = new ChecksumRanges(producer.lastPosition);
+        scheduleWrite(producer);
       }
     }
     scheduleResultDeletion(producer);
-    markChanged(producer);
+    markAdvanced(producer);
     batchProducer = producer;
     return producer;
   }
@@ -228,14 +241,17 @@ public final class ProducerTable implements InputOutcomes {
   /** Consumes the position of a new input of the batch in progress. */
   void consumePosition(ProducerRow producer, Input input) {
     producer.lastPosition = input.position();
-    if (producer.isNamed()) {
-      checksums.addInput(producer, input);
+    if (producer.change == Change.NONE) {
+      markAdvanced(producer);
+    }
+    if (producer.isNamed() && checksums.addInput(producer, input)) {
+      writePendingChecksums(producer);
     }
   }
 
   void endBatch(ProducerRow producer) {
-    checksums.endBatch(producer);
-    markChanged(producer);
+    checksums.endBatch();
+    markAdvanced(producer);
     batchProducer = null;
     refusingKeys.clear();
   }
@@ -248,8 +264,11 @@ public final class ProducerTable implements InputOutcomes {
    *     stop if a notification completed them first. A query has no payloads to compare
    */
   void reportDuplicate(ProducerRow producer, KeyId keyId, Input input, boolean isQuery) {
-    InputResult.Status mismatch =
-        producer.isNamed() && !isQuery ? checksums.compareInput(producer, input) : null;
+    InputResult.Status mismatch = null;
+    if (producer.isNamed() && !isQuery) {
+      writePendingChecksums(producer);
+      mismatch = checksums.compareInput(producer, input);
+    }
     // The next batch names this position as its previous one, even if it was settled elsewhere.
     producer.lastPosition = Math.max(producer.lastPosition, input.position());
     if (mismatch != null) {
@@ -334,11 +353,14 @@ public final class ProducerTable implements InputOutcomes {
 
   /** Writes the changed producers into the open log entry. */
   public void flush() {
-    if (batchProducer != null) {
-      checksums.writeRow(batchProducer);
-    }
     for (ProducerRow producer : changedProducers) {
-      journal.put(createProducerKey(producer.id), producer.encode());
+      if (producer.change == Change.ROW
+          || producer.pendingChecksums.getUnloggedBytes() > MAX_UPDATE_CHECKSUM_BYTES) {
+        writeProducer(producer);
+      } else {
+        updates.addUpdate(producer, context.clock().getTime());
+      }
+      producer.change = Change.NONE;
       List<InputResult> lateResults = producer.takeLateResults();
       if (!lateResults.isEmpty()) {
         context.respondAfterCommit(
@@ -347,6 +369,7 @@ public final class ProducerTable implements InputOutcomes {
       }
     }
     changedProducers.clear();
+    updates.writeRow();
     evictProducers();
   }
 
@@ -367,16 +390,23 @@ public final class ProducerTable implements InputOutcomes {
    * outcomes that an earlier leader left unfinished.
    */
   boolean deleteIfExpired(ProducerRow stored) {
-    ProducerRow producer = cache.getOrDefault(stored.id, stored);
+    ProducerRow updated = updates.findProducer(stored.id);
+    ProducerRow producer = updated != null ? updated : cache.getOrDefault(stored.id, stored);
     if (!producer.isEphemeral
         || producer.lastRequestTime >= context.clock().getTime() - EPHEMERAL_LIFETIME_MILLIS
         || producer.equals(batchProducer)) {
       scheduleResultDeletion(producer);
       return false;
     }
+    if (updated != null) {
+      // Its updates would apply to a later producer with the same id.
+      updates.compact(this::writeProducer);
+    }
     cache.remove(producer.id);
     waitingProducers.remove(producer.id);
-    changedProducers.remove(producer);
+    if (producer.change != Change.NONE) {
+      changedProducers.remove(producer);
+    }
     settledProducerIds.remove(producer.id);
     journal.delete(createProducerKey(producer.id));
     results.deleteAllResults(producer);
@@ -424,13 +454,37 @@ public final class ProducerTable implements InputOutcomes {
   }
 
   private ProducerRow loadProducer(String id) {
-    ProducerRow producer = waitingProducers.get(id);
-    return producer != null ? producer : decodeProducer(id, journal.get(createProducerKey(id)));
+    ProducerRow producer = waitingProducers.getOrDefault(id, updates.findProducer(id));
+    return producer != null ? producer : readProducer(id);
+  }
+
+  private ProducerRow readProducer(String id) {
+    return decodeProducer(id, journal.get(createProducerKey(id)));
+  }
+
+  private void writeProducer(ProducerRow producer) {
+    checksums.writeRow(producer);
+    journal.put(createProducerKey(producer.id), producer.encode());
+  }
+
+  private void writePendingChecksums(ProducerRow producer) {
+    if (producer.pendingChecksums.getSize() > 0) {
+      checksums.writeRow(producer);
+      scheduleWrite(producer);
+    }
   }
 
   private void scheduleWrite(ProducerRow producer) {
-    if (changedProducers.add(producer)) {
-      journal.reserveBytes(producer.id.getBytes(UTF_8).length + ROW_OVERHEAD_BYTES);
+    scheduleChange(producer, Change.ROW);
+  }
+
+  private void scheduleChange(ProducerRow producer, Change change) {
+    if (producer.change == Change.NONE) {
+      changedProducers.add(producer);
+      journal.reserveBytes(producer.maxRowBytes + producer.pendingChecksums.getSize());
+    }
+    if (producer.change != Change.ROW) {
+      producer.change = change;
     }
   }
 
@@ -445,7 +499,8 @@ public final class ProducerTable implements InputOutcomes {
 
   private void evictProducers() {
     cacheMemory.setUsedBytes(
-        ((long) cache.size() + waitingProducers.size()) * CACHED_PRODUCER_BYTES);
+        ((long) cache.size() + waitingProducers.size()) * CACHED_PRODUCER_BYTES
+            + updates.getCompactionBytes());
     Iterator<ProducerRow> oldestFirst = cache.values().iterator();
     // The newest waiting producer stays, so that even an exhausted budget allows notifications.
     while (cacheMemory.isExhausted() && (oldestFirst.hasNext() || waitingProducers.size() > 1)) {
@@ -466,6 +521,7 @@ public final class ProducerTable implements InputOutcomes {
 
       producer.addBatchResult(result);
       results.insertResult(producer, result);
+      scheduleWrite(producer);
       if (result.status() == InputResult.Status.ACCEPTED && producer.waitingInputCount++ == 0) {
         waitingProducers.put(producer.id, producer);
       }

@@ -26,6 +26,8 @@ public enum Table {
   INPUT_RESULT(8),
   /** Producer, range, last position: the checksums of consecutive inputs of a named producer. */
   INPUT_CHECKSUMS(30),
+  /** Index: the positions and checksums that one log entry has added to the rows of producers. */
+  PRODUCER_UPDATES(32),
   /** Producer: the token that it has stored with its position. */
   PRODUCER_TOKEN(31),
   /** Stream: the sequence numbers and subscriptions of an output or outbox. */
