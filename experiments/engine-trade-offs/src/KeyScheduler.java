@@ -113,7 +113,7 @@ abstract class KeyScheduler {
   /** Runs the handler, and stores the key's row if it returned. */
   static RunResult runHandler(InvocationEnvironment environment, Key key, Invocation invocation) {
     KeyData data = key.loadData();
-    RunResult result = new InvocationContext(environment, key.id, invocation, data).runHandler(null);
+    RunResult result = new InvocationContext(environment, key.id, invocation, data).runHandler();
     if (result instanceof RunResult.Succeeded) {
       key.row = data.encodeInlinePart();
       key.intent = null;

@@ -17,7 +17,6 @@ import dev.dockslip.engine.leader.*;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.metrics.InvocationKind;
 import dev.dockslip.engine.replication.ClockBounds;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.*;
 import dev.dockslip.storage.state.InMemoryStateStore;
@@ -161,11 +160,6 @@ public final class LogGenerator {
     @Override
     public long getLeaderlessNanos() {
       return 0;
-    }
-
-    @Override
-    public boolean offerOptionalTask(OptionalTask task) {
-      return false;
     }
 
     @Override

@@ -62,7 +62,6 @@ public final class InputAdmission {
   private List<Input> inputs = List.of();
   private int inputIndex;
   private int newInputCount;
-  private @Nullable DecodedEvents decodedEvents;
 
   public InputAdmission(
       LeaderContext context,
@@ -165,11 +164,7 @@ public final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    Execution run = startEvent(row, event, head, input.submitNanos());
-    if (run != null && decodedEvents != null && !event.isLegacy()) {
-      run.decodedEvent = decodedEvents.takeEvent(inputIndex - 1);
-    }
-    return run;
+    return startEvent(row, event, head, input.submitNanos());
   }
 
   /** Makes the open log entry hold the position of a batch that continues in the next one. */
@@ -253,8 +248,6 @@ public final class InputAdmission {
         inputs = batch.inputs();
         inputIndex = 0;
         newInputCount = 0;
-        DecodedEvents events = new DecodedEvents(inputs, context.application());
-        decodedEvents = context.host().offerOptionalTask(events) ? events : null;
       } else if (head.request() instanceof Request.OpenNamedProducer open) {
         finishRequest(producers.openNamedProducer(open, head.caller().session()));
       } else {
@@ -284,7 +277,6 @@ public final class InputAdmission {
         new Response.Produced(producer.takeBatchResults(), removeHead(newInputCount)));
     producer = null;
     inputs = List.of();
-    decodedEvents = null;
   }
 
   private void recordLatencyAfterCommit(QueuedRequest request) {

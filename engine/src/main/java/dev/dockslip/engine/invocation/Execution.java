@@ -43,9 +43,6 @@ public final class Execution implements HandlerRun {
   /** Whether the run has succeeded, and waits to be recorded. */
   boolean isQueued;
 
-  /** The trigger's event, if it has been decoded in advance. */
-  public @Nullable Object decodedEvent;
-
   /** When the leader first saw that this detached run had started. */
   public @Nullable Long startNanos;
 
@@ -116,7 +113,7 @@ public final class Execution implements HandlerRun {
     isStarted = true;
     if (!isAbandoned && violation == null) {
       InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
-      result = context.runHandler(decodedEvent);
+      result = context.runHandler();
       if (result instanceof RunResult.Failed failure) {
         unabandonedCall = context.findUnabandonedCall();
         describeFailure(failure);

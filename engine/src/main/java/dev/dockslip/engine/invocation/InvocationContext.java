@@ -113,16 +113,11 @@ public final class InvocationContext implements Context {
     return ids.deriveId(StableIds.Purpose.ASYNC_CALL, name, index).toString();
   }
 
-  /**
-   * Runs the handler. Nothing that it throws escapes.
-   *
-   * @param decodedEvent what the key type's codec made of the trigger's payload, or null to decode
-   *     it now
-   */
-  public RunResult runHandler(@Nullable Object decodedEvent) {
+  /** Runs the handler. Nothing that it throws escapes. */
+  public RunResult runHandler() {
     return usesFormat2CallIds
-        ? RepeatedProperties.runLikeFormat2(() -> runLikeEarlierFormat(decodedEvent))
-        : runWithMatchingCallIds(decodedEvent);
+        ? RepeatedProperties.runLikeFormat2(this::runLikeEarlierFormat)
+        : runWithMatchingCallIds();
   }
 
   /** Returns the ids that {@link #callAsync} has returned in the run whose result counts. */
@@ -153,12 +148,12 @@ public final class InvocationContext implements Context {
    * A changed asynchronous request gets a new id, so that no restore sends two requests under one.
    * It keeps the journaled id only if the run cannot repeat the journaled calls otherwise.
    */
-  private RunResult runWithMatchingCallIds(@Nullable Object decodedEvent) {
+  private RunResult runWithMatchingCallIds() {
     if (invocation.asyncCallIds().isEmpty()) {
-      return runOnce(decodedEvent);
+      return runOnce();
     }
     Runnable rollback = data.createRollback();
-    RunResult result = runOnce(decodedEvent);
+    RunResult result = runOnce();
     if (!hasChangedAsyncCallId || !hasDiverged(result)) {
       return result;
     }
@@ -168,7 +163,7 @@ public final class InvocationContext implements Context {
           rollback.run();
           finalRun = createRetry();
           finalRun.keptAsyncCallIds = keptIds;
-          RunResult retryResult = finalRun.runOnce(/* decodedEvent= */ null);
+          RunResult retryResult = finalRun.runOnce();
           lastResult.set(retryResult);
           return !finalRun.hasDiverged(retryResult);
         };
@@ -194,25 +189,25 @@ public final class InvocationContext implements Context {
    * from the journal, another one reads that state as format 1 did, and counts if it matches every
    * call.
    */
-  private RunResult runLikeEarlierFormat(@Nullable Object decodedEvent) {
+  private RunResult runLikeEarlierFormat() {
     if (invocation.calls().isEmpty()) {
-      return runOnce(decodedEvent);
+      return runOnce();
     }
     Runnable rollback = data.createRollback();
     WrittenState writtenState = new WrittenState(/* usesFormat1= */ false);
     guard.writtenState = writtenState;
-    RunResult result = runOnce(decodedEvent);
+    RunResult result = runOnce();
     if (!hasDiverged(result) || !writtenState.hasReadAfterWrite()) {
       return result;
     }
     rollback.run();
     InvocationContext retry = createRetry();
     retry.guard.writtenState = new WrittenState(/* usesFormat1= */ true);
-    RunResult retryResult = retry.runOnce(/* decodedEvent= */ null);
+    RunResult retryResult = retry.runOnce();
     return retry.calls.isReplaying() ? result : retryResult;
   }
 
-  private RunResult runOnce(@Nullable Object decodedEvent) {
+  private RunResult runOnce() {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
@@ -223,7 +218,7 @@ public final class InvocationContext implements Context {
       runDecoding(
           invocation.trigger().isLegacy(),
           () -> {
-            dispatchTrigger(binding, decodedEvent);
+            dispatchTrigger(binding);
             return effects;
           });
       guard.checkActive();
@@ -236,17 +231,14 @@ public final class InvocationContext implements Context {
     return guard.finish(result);
   }
 
-  @SuppressWarnings("unchecked") // decodedEvent comes from the codec of binding.
   private <E> void dispatchTrigger(
-      Application.KeyTypeBinding<E> binding, @Nullable Object decodedEvent) {
+      Application.KeyTypeBinding<E> binding) {
     KeyedHandler<E> handler = binding.handler();
     switch (invocation.trigger()) {
       case Trigger.Event event ->
           handler.onEvent(
               this,
-              decodedEvent != null
-                  ? (E) decodedEvent
-                  : decodeEvent(binding.keyType(), event.payload()));
+              decodeEvent(binding.keyType(), event.payload()));
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());

@@ -15,7 +15,6 @@ import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -266,11 +265,6 @@ final class Leadership implements LeaderHost {
   @Override
   public long getRowBytesPerLeader() {
     return services.settings().maxDirtyBytes() / Math.max(1, services.leaderCount().get());
-  }
-
-  @Override
-  public boolean offerOptionalTask(OptionalTask task) {
-    return services.environment().workerScheduler().offerOptionalTask(task);
   }
 
   @Override

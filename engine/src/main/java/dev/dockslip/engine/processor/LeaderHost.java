@@ -8,7 +8,6 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
@@ -71,9 +70,6 @@ public interface LeaderHost extends CallOwner {
   void setCallsSuspended(boolean areSuspended);
 
   long getNanoTime();
-
-  /** Offers {@code task} to a spare thread. Returns false if none of its steps will run. */
-  boolean offerOptionalTask(OptionalTask task);
 
   /**
    * Returns whether the point rows with {@code keys} are in memory. If not, other threads read

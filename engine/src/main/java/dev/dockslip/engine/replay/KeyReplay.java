@@ -122,7 +122,7 @@ public final class KeyReplay {
     context.setRecordedEffects(record.effects());
     context.setStateListener(migrations);
     SetOrders orders = new SetOrders(invocation.trigger().isLegacy());
-    RunResult result = CodecScope.runObserved(orders::addCodec, () -> context.runHandler(null));
+    RunResult result = CodecScope.runObserved(orders::addCodec, context::runHandler);
     if (rows.getUnknownReadCount() > unknownReadCount) {
       unknownStateCount++;
       return null;

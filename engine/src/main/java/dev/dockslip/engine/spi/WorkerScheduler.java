@@ -25,15 +25,6 @@ public interface WorkerScheduler {
   }
 
   /**
-   * Runs any number of the steps of {@code task} on a spare thread. The default has no such thread.
-   *
-   * @return false if no step will run
-   */
-  default boolean offerOptionalTask(OptionalTask task) {
-    return false;
-  }
-
-  /**
    * Returns the id of the calling thread, as {@link PartitionWorker#isReadingState} takes it. The
    * default suits a scheduler that has one thread.
    */

@@ -82,7 +82,7 @@ class CallIdReplayTest {
         new InvocationEnvironment(CLUSTER_ID, 1, application, NO_WATCHERS);
 
     RunResult result =
-        new InvocationContext(environment, KEY, invocation, createKeyData()).runHandler(null);
+        new InvocationContext(environment, KEY, invocation, createKeyData()).runHandler();
 
     assertThat(result).isInstanceOf(RunResult.Succeeded.class);
   }

@@ -115,7 +115,7 @@ class Format2InvocationTest {
               }
             });
 
-    assertThat(context.runHandler(null)).isInstanceOf(RunResult.Succeeded.class);
+    assertThat(context.runHandler()).isInstanceOf(RunResult.Succeeded.class);
     assertThat(context.hasRequestIndependentCallIds()).isEqualTo(expected);
   }
 
@@ -143,7 +143,7 @@ class Format2InvocationTest {
 
   /** Runs {@code handler} on an empty key, and again after each further call's response. */
   private RunResult runToCompletion(Invocation invocation, KeyedHandler<String> handler) {
-    RunResult result = createContext(invocation, handler).runHandler(null);
+    RunResult result = createContext(invocation, handler).runHandler();
     return result instanceof RunResult.Suspended suspended
         ? runToCompletion(addAnsweredCall(invocation, suspended.request()), handler)
         : result;

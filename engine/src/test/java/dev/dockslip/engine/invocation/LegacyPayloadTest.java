@@ -151,7 +151,7 @@ class LegacyPayloadTest {
             KEY,
             invocation,
             data)
-        .runHandler(null);
+        .runHandler();
   }
 
   private static Trigger readLegacyEvent() {

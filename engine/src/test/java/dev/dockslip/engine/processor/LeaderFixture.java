@@ -19,7 +19,6 @@ import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
@@ -279,11 +278,6 @@ public final class LeaderFixture {
     @Override
     public long getLeaderlessNanos() {
       return leaderlessNanos;
-    }
-
-    @Override
-    public boolean offerOptionalTask(OptionalTask task) {
-      return false;
     }
 
     @Override

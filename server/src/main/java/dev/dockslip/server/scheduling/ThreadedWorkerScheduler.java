@@ -3,7 +3,6 @@ package dev.dockslip.server.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.spi.HandlerRun;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.server.containment.GuardedThread;
@@ -36,9 +35,6 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   /** The threads inside runs that are not abandoned, above which no further thread is replaced. */
   private static final int MAX_HANDLER_THREAD_COUNT = 2 * MAX_BLOCKING_RUN_COUNT;
 
-  /** A smaller task saves less than the wake-up of a thread costs. */
-  private static final int MIN_OPTIONAL_STEP_COUNT = 128;
-
   // The bits of a partition's state. Neither is set while it is idle.
   private static final int SCHEDULED = 1;
   private static final int WOKEN = 2;
@@ -47,22 +43,10 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
 
-  /** One thread of its own, so a task that never returns stops nothing but later optional tasks. */
-  private final ExecutorService optionalTasks =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(1),
-          Thread.ofPlatform().name("decoder").daemon().factory(),
-          new ThreadPoolExecutor.DiscardOldestPolicy());
-
   private final RunQueue<Partition> runQueue =
       new RunQueue<>(partition -> partition.worker.hasObligations(), System::nanoTime);
   private final SlowRunPredictor predictor = new SlowRunPredictor();
   private final int threadCount;
-  private final Duration handlerTimeout;
   private final Watchdog watchdog;
   private final IsolatedPool blockingPool;
   private final IsolatedPool cpuBoundPool;
@@ -73,7 +57,6 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       int threadCount, Duration handlerTimeout, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.threadCount = threadCount;
-    this.handlerTimeout = handlerTimeout;
     watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
     blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
     cpuBoundPool = createPool(Resource.CORES, Math.max(1, threadCount / 2));
@@ -104,15 +87,6 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     return new Partition(worker)::wake;
   }
 
-  @Override
-  public boolean offerOptionalTask(OptionalTask task) {
-    if (task.getMaxStepCount() < MIN_OPTIONAL_STEP_COUNT) {
-      return false;
-    }
-    optionalTasks.execute(() -> runOptionalTask(task));
-    return true;
-  }
-
   /**
    * Interrupts all handlers and stops all threads.
    *
@@ -120,7 +94,6 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
    */
   public boolean stop(Duration timeout) throws InterruptedException {
     runQueue.close();
-    optionalTasks.shutdownNow();
     threads.shutdownNow();
     return threads.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -139,17 +112,6 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
       case CPU_BOUND -> cpuBoundPool;
       case BLOCKING -> blockingPool;
     };
-  }
-
-  private void runOptionalTask(OptionalTask task) {
-    try (GuardedThread thread = GuardedThread.guardCurrentThread(handlerTimeout)) {
-      BooleanSupplier hasViolation = () -> thread.endCallback() != null;
-      do {
-        thread.beginCallback();
-      } while (task.runStep(hasViolation));
-    } catch (Error _) {
-      // The run that repeats the step reports its failure.
-    }
   }
 
   private void startThread(Runnable task) {

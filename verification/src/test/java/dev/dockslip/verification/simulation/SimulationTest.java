@@ -73,8 +73,7 @@ final class SimulationTest {
             "storage.cold_value_rows",
             "storage.partitions_deleted",
             "storage.recoveries_completed",
-            "storage.snapshots_installed",
-            "worker.optional_steps");
+            "storage.snapshots_installed");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.engine.spi.HandlerRun;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import java.time.Duration;
@@ -14,8 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * Runs partitions as a thread pool may: after random delays, interleaved with the event loop
- * between any two calls, with random handler runs detached, and with optional tasks that run
- * completely, partly or not at all.
+ * between any two calls, and with random handler runs detached.
  */
 public final class SimulatedWorkerScheduler implements WorkerScheduler {
   /**
@@ -42,7 +40,6 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
 
   private static final double MIN_DELAY_MILLIS = 0.005;
   private static final double PREEMPTION_PROBABILITY = 0.25;
-  private static final double TASK_REFUSAL_PROBABILITY = 0.25;
 
   private final Simulator simulator;
   private final SimulatedProcess process;
@@ -54,7 +51,6 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   /** Receives each detached run that a poll has abandoned, with the time since it was detached. */
   private final BiConsumer<HandlerRun, Duration> abandonmentListener;
 
-  private Runnable spareThread = () -> {};
   private long chargedLogBytes;
 
   SimulatedWorkerScheduler(
@@ -77,27 +73,6 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   @Override
   public Runnable register(PartitionWorker worker) {
     return new WorkerLoop(worker)::wake;
-  }
-
-  /**
-   * Replaces the previous task. Its steps draw from a generator of their own and schedule no event,
-   * so a seed has the same history with and without them, unless they change a result.
-   */
-  @Override
-  public boolean offerOptionalTask(OptionalTask task) {
-    SplittableRandom random = new SplittableRandom(simulator.getNowNanos());
-    if (random.nextDouble() < TASK_REFUSAL_PROBABILITY) {
-      return false;
-    }
-    double stepProbability = random.nextDouble();
-    spareThread =
-        () -> {
-          while (random.nextDouble() < stepProbability && task.runStep()) {
-            simulator.incrementCounter("worker.optional_steps");
-          }
-        };
-    spareThread.run();
-    return true;
   }
 
   private final class WorkerLoop {
@@ -123,7 +98,6 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
 
     private void pollWorker() {
       isWoken = false;
-      spareThread.run();
       HandlerRun run = worker.poll();
       reportAbandonedRuns();
       if (run == null) {
