@@ -262,6 +262,10 @@ public final class InvocationRecorder {
                 .withOpenCall(request, run.getApplication().version())
                 .withAsyncCallIds(run.asyncCallIds));
     row.isWaitingForCall = true;
+    if (row.getInboxSize() > 0) {
+      // The intent's commit delays each of those inputs, and limits the key's rate.
+      context.journal().beforeSeal(context.host()::expediteProposal);
+    }
     calls.add(
         run,
         request,

@@ -146,6 +146,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+  public void expediteProposal() {
+    engine.runOnLoop(() -> partition.getReplica().expediteProposal());
+  }
+
+  @Override
   public boolean isHandingOver() {
     return callDrain.isFinishing();
   }

@@ -21,6 +21,9 @@ public interface LeaderHost extends CallOwner {
   /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
   void propose(Supplier<byte[]> command);
 
+  /** Asks that the entry which is being sealed does not wait for those of other partitions. */
+  default void expediteProposal() {}
+
   /** Runs {@code action} once the next proposal has committed, even after the end of this term. */
   default void runIfNextEntryCommits(Runnable action) {}
 

@@ -432,6 +432,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public void expediteProposal() {
+    host.proposals.expediteRelease();
+  }
+
+  @Override
   public boolean appendCommand(long term, byte[] command) {
     boolean isAppended = isRunning() && raft.propose(term, command);
     if (isAppended) {

@@ -47,6 +47,8 @@ final class ProposalBatcher {
   private long lastReleaseNanos;
   private long nextReleaseNanos;
   private boolean isReleaseScheduled;
+  private boolean isNextExpedited;
+  private boolean wasLastExpedited;
 
   /** Counts the changes of the release time, each of which cancels the scheduled release. */
   private long generation;
@@ -61,9 +63,21 @@ final class ProposalBatcher {
     scheduleRelease();
   }
 
+  /**
+   * Ends the current interval, unless the previous one was ended too. That at most doubles the
+   * batches of an overloaded node, on which every proposal is urgent.
+   */
+  void expediteRelease() {
+    if (!wasLastExpedited && !isNextExpedited) {
+      isNextExpedited = true;
+      setInterval(0);
+      scheduleRelease();
+    }
+  }
+
   /** Reports that {@code proposer} has committed its whole log, or no longer leads. */
   void onReplicated(Proposer proposer) {
-    if (replicatingProposers.remove(proposer) && replicatingProposers.isEmpty()) {
+    if (replicatingProposers.remove(proposer) && replicatingProposers.isEmpty() && !isNextExpedited) {
       long commitNanos = loop.getNanoTime() - lastReleaseNanos;
       setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), maxIntervalNanos));
       scheduleRelease();
@@ -93,6 +107,8 @@ final class ProposalBatcher {
   /** Appends the waiting proposals now. */
   void releaseProposals() {
     lastReleaseNanos = loop.getNanoTime();
+    wasLastExpedited = isNextExpedited;
+    isNextExpedited = false;
     long byteCount =
         waitingProposals.stream().mapToLong(proposal -> proposal.command().length).sum();
     maxIntervalNanos =

@@ -12,6 +12,9 @@ public interface Replica {
    */
   void propose(long term, byte[] command);
 
+  /** Asks that the command which this task proposes next does not wait for others. */
+  default void expediteProposal() {}
+
   /** Reports that delivered entries up to {@code index} are applied, so that more can follow. */
   void acknowledgeApplied(long index);
 

@@ -75,6 +75,25 @@ class ProposalBatcherTest {
     assertThat(appends).containsExactly("b at 0 ms");
   }
 
+  @Test
+  void expeditedProposalEndsEveryOtherInterval() {
+    propose(first, "a");
+    propose(first, "b");
+    clock.runFor(2);
+    batcher.expediteRelease();
+    batcher.onReplicated(first);
+    propose(second, "c");
+    clock.runFor(1);
+    batcher.expediteRelease();
+    propose(second, "d");
+    clock.runFor(10);
+    batcher.expediteRelease();
+    propose(second, "e");
+
+    assertThat(appends)
+        .containsExactly("a at 0 ms", "b at 2 ms", "c at 2 ms", "d at 12 ms", "e at 13 ms");
+  }
+
   private void propose(ProposalBatcher.Proposer proposer, String command) {
     batcher.addProposal(proposer, 1, (command + " ".repeat(paddingBytes)).getBytes(UTF_8));
     clock.runFor(0);
