@@ -17,13 +17,12 @@ final class BatchParity {
   /** Sets the last block of {@code blocks} to the parity of the others. */
   static void writeParity(ByteBuffer blocks, int blockBytes) {
     int parityOffset = blocks.limit() - blockBytes;
-    long[] parity = computeParity(blocks.slice(0, parityOffset), blockBytes);
-    blocks.slice(parityOffset, blockBytes).asLongBuffer().put(parity);
+    blocks.put(parityOffset, computeParity(blocks.slice(0, parityOffset), blockBytes));
   }
 
   /** Returns whether the last block of {@code blocks} is the parity of the others. */
   static boolean hasParity(ByteBuffer blocks, int blockBytes) {
-    return Arrays.stream(computeParity(blocks, blockBytes)).allMatch(word -> word == 0);
+    return Arrays.equals(computeParity(blocks, blockBytes), new byte[blockBytes]);
   }
 
   /**
@@ -39,7 +38,7 @@ final class BatchParity {
       return -1;
     }
     int paddedBytes = Blocks.roundUp(header.batchBytes(), blockBytes);
-    long[] error = computeParity(blocks.slice(0, paddedBytes + blockBytes), blockBytes);
+    byte[] error = computeParity(blocks.slice(0, paddedBytes + blockBytes), blockBytes);
     for (int offset = 0; offset < paddedBytes; offset += blockBytes) {
       flipBits(blocks, offset, error);
       if (header.equals(BatchHeader.decode(blocks)) && header.matchesRecords(blocks)) {
@@ -53,8 +52,8 @@ final class BatchParity {
   /** A damaged header hides the batch's length, so each later block is tried as the parity. */
   private static @Nullable BatchHeader findHeader(
       ByteBuffer blocks, int blockBytes, Predicate<BatchHeader> isExpected) {
-    long[] parity = new long[Math.ceilDiv(BatchHeader.BYTES, Long.BYTES)];
-    ByteBuffer restored = ByteBuffer.allocate(parity.length * Long.BYTES);
+    byte[] parity = new byte[BatchHeader.BYTES];
+    byte[] blockStart = new byte[BatchHeader.BYTES];
     BatchHeader header = BatchHeader.decode(blocks);
     for (int offset = blockBytes;
         header == null || !isExpected.test(header);
@@ -62,31 +61,34 @@ final class BatchParity {
       if (offset >= blocks.limit()) {
         return null;
       }
-      addToParity(blocks, offset, parity);
-      restored.asLongBuffer().put(parity);
-      header = BatchHeader.decode(restored);
+      blocks.get(offset, blockStart);
+      addToParity(blockStart, parity);
+      header = BatchHeader.decode(ByteBuffer.wrap(parity));
     }
     return header;
   }
 
-  private static long[] computeParity(ByteBuffer blocks, int blockBytes) {
-    long[] parity = new long[blockBytes / Long.BYTES];
+  private static byte[] computeParity(ByteBuffer blocks, int blockBytes) {
+    byte[] parity = new byte[blockBytes];
+    byte[] block = new byte[blockBytes];
     for (int offset = 0; offset < blocks.limit(); offset += blockBytes) {
-      addToParity(blocks, offset, parity);
+      blocks.get(offset, block);
+      addToParity(block, parity);
     }
     return parity;
   }
 
-  private static void addToParity(ByteBuffer blocks, int offset, long[] parity) {
+  /** The JIT compiler vectorizes this loop over arrays, but not one over a buffer. */
+  private static void addToParity(byte[] block, byte[] parity) {
     for (int index = 0; index < parity.length; index++) {
-      parity[index] ^= blocks.getLong(offset + index * Long.BYTES);
+      parity[index] ^= block[index];
     }
   }
 
-  private static void flipBits(ByteBuffer blocks, int offset, long[] mask) {
-    for (int index = 0; index < mask.length; index++) {
-      int wordOffset = offset + index * Long.BYTES;
-      blocks.putLong(wordOffset, blocks.getLong(wordOffset) ^ mask[index]);
-    }
+  private static void flipBits(ByteBuffer blocks, int offset, byte[] mask) {
+    byte[] block = new byte[mask.length];
+    blocks.get(offset, block);
+    addToParity(mask, block);
+    blocks.put(offset, block);
   }
 }
