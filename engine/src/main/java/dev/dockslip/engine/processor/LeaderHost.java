@@ -8,7 +8,6 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
-import dev.dockslip.engine.spi.OptionalTask;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public interface LeaderHost extends CallOwner {
   /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
   void propose(Supplier<byte[]> command);
+
+  /** Asks that the entry which is being sealed does not wait for those of other partitions. */
+  default void expediteProposal() {}
 
   /** Runs {@code action} once the next proposal has committed, even after the end of this term. */
   default void runIfNextEntryCommits(Runnable action) {}
@@ -71,9 +73,6 @@ public interface LeaderHost extends CallOwner {
   void setCallsSuspended(boolean areSuspended);
 
   long getNanoTime();
-
-  /** Offers {@code task} to a spare thread. Returns false if none of its steps will run. */
-  boolean offerOptionalTask(OptionalTask task);
 
   /**
    * Returns whether the point rows with {@code keys} are in memory. If not, other threads read
