@@ -354,7 +354,9 @@ public final class ProducerTable implements InputOutcomes {
   /** Writes the changed producers into the open log entry. */
   public void flush() {
     for (ProducerRow producer : changedProducers) {
+      // A row of updates for a single producer would only add to the writes.
       if (producer.change == Change.ROW
+          || changedProducers.size() == 1
           || producer.pendingChecksums.getUnloggedBytes() > MAX_UPDATE_CHECKSUM_BYTES) {
         writeProducer(producer);
       } else {

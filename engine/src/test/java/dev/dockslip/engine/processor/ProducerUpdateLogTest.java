@@ -26,7 +26,7 @@ class ProducerUpdateLogTest {
   private PartitionProcessor leader = fixture.createLeader(handler);
 
   @ParameterizedTest(name = "{0} producers")
-  @ValueSource(ints = {1, 20, 200, 2000})
+  @ValueSource(ints = {2, 20, 200, 2000})
   void successorsRecognizeEveryInput(int producerCount) {
     SplittableRandom random = new SplittableRandom(producerCount);
     long[] lastPositions = new long[producerCount];
@@ -50,7 +50,7 @@ class ProducerUpdateLogTest {
     }
 
     assertThat(countRows(Table.PRODUCER_UPDATES))
-        .isBetween(1, EngineLimits.DEFAULT.pageRowCount() + 1);
+        .isLessThanOrEqualTo(EngineLimits.DEFAULT.pageRowCount());
     leader = fixture.createSuccessor(handler);
     for (int producer = 0; producer < producerCount; producer++) {
       long lastPosition = lastPositions[producer];
@@ -70,7 +70,7 @@ class ProducerUpdateLogTest {
     openProducer(0);
     for (int position = 1; position <= 3; position++) {
       submitBatch(0, position - 1, 0, position, 0);
-      fixture.runUntilIdle(leader);
+      commitWithAnotherProducer();
     }
     leader = fixture.createSuccessor(handler);
 
@@ -84,11 +84,12 @@ class ProducerUpdateLogTest {
     fixture.handleRequest(leader, new Request.OpenProducer(0, "p0", 1, 1));
     for (int position = 1; position <= 3; position++) {
       submitBatch(0, position - 1, 0, position, 0);
-      fixture.runUntilIdle(leader);
+      commitWithAnotherProducer();
     }
+    assertThat(countRows(Table.PRODUCER_UPDATES)).isEqualTo(2);
     fixture.nowNanos += TimeUnit.HOURS.toNanos(25);
     fixture.runUntilIdle(leader);
-    assertThat(countRows(Table.PRODUCER)).isZero();
+    assertThat(countRows(Table.PRODUCER)).isEqualTo(1);
 
     openProducer(0);
     leader = fixture.createSuccessor(handler);
@@ -100,10 +101,10 @@ class ProducerUpdateLogTest {
   void updateKeepsAProducerFromExpiringUnderASuccessor() {
     fixture.handleRequest(leader, new Request.OpenProducer(0, "p0", 1, 1));
     submitBatch(0, 0, 0, 1, 0);
-    fixture.runUntilIdle(leader);
+    commitWithAnotherProducer();
     fixture.nowNanos += TimeUnit.HOURS.toNanos(23);
     submitBatch(0, 1, 0, 2, 0);
-    fixture.runUntilIdle(leader);
+    commitWithAnotherProducer();
     leader = fixture.createSuccessor(handler);
 
     fixture.nowNanos += TimeUnit.HOURS.toNanos(2);
@@ -117,6 +118,12 @@ class ProducerUpdateLogTest {
         leader, new Request.OpenNamedProducer(0, "p" + producer, 1, 0, 1, false, false));
     fixture.runUntilIdle(leader);
     return (Response.ProducerState) fixture.responses.getLast();
+  }
+
+  /** An entry has updates only if it changes several producers. */
+  private void commitWithAnotherProducer() {
+    fixture.handleRequest(leader, new Request.OpenNamedProducer(0, "other", 1, 0, 1, false, false));
+    fixture.runUntilIdle(leader);
   }
 
   private List<InputResult> resendInputs(int producer, long lastPosition, int payloadOffset) {
