@@ -357,6 +357,7 @@ public final class ProducerTable implements InputOutcomes {
       // A row of updates for a single producer would only add to the writes.
       if (producer.change == Change.ROW
           || changedProducers.size() == 1
+          || updates.isFull()
           || producer.pendingChecksums.getUnloggedBytes() > MAX_UPDATE_CHECKSUM_BYTES) {
         writeProducer(producer);
       } else {

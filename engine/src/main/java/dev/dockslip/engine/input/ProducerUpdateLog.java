@@ -106,9 +106,11 @@ final class ProducerUpdateLog {
     return compactionBytes;
   }
 
-  /** Returns whether a later compaction would be more than one step of a round. */
+  /** Returns whether one more update could make a compaction more than one step of a round. */
   boolean isFull() {
-    return rowCount >= limits.pageRowCount() || compactionBytes >= limits.fullEntryBytes() / 2;
+    int maxStepBytes = limits.maxEntryBytes() - limits.fullEntryBytes();
+    return rowCount >= limits.pageRowCount()
+        || compactionBytes + openRow.getSize() >= Math.min(limits.fullEntryBytes(), maxStepBytes) / 2;
   }
 
   /** Passes each producer with updates to {@code rowWriter}, and deletes the updates. */

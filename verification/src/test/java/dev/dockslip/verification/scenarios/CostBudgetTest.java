@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 48141 100 80183 20779 6991 3608 67590
-          hot-key | 1 | 20399 26 8330 13290 4723 3127 62880
-          postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
-          fired-timer | 20000 | 51000 146 259104 25758 9810 4384 78919
-          message | 2000 | 51266 222 190430 32864 14548 4224 95049
-          call | 2000 | 51119 285 123423 39933 19303 3528 237486
+          state | 2000 | 32324 102 80881 18698 7012 3611 67252
+          hot-key | 1 | 13589 25 7811 12329 4715 3125 63361
+          postponed-timer | 2000 | 32485 106 88638 18963 7220 3612 66849
+          fired-timer | 20000 | 34224 147 267264 23289 9655 4386 78467
+          message | 2000 | 34403 209 186754 30048 14220 4367 93950
+          call | 2000 | 34147 285 124421 37518 19156 3673 237163
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
