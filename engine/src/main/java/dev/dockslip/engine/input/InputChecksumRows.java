@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of {@link Table#INPUT_CHECKSUMS}. They tell a repeated input
- * from another event under a used position. For each of its inputs, a row holds
+ * The rows of {@link Table#INPUT_CHECKSUMS}. They tell a repeated input from another event under a
+ * used position. For each of its inputs, a row holds
  *
  * <pre>
  * +-------------------------+--------------------+
@@ -34,7 +34,6 @@ final class InputChecksumRows {
   InputChecksumRows(Journal journal) {
     this.journal = journal;
   }
-
 
   /** Adds a new input to the producer's pending checksums. Returns whether they fill a row. */
   boolean addInput(ProducerRow producer, Input input) {
@@ -64,8 +63,8 @@ final class InputChecksumRows {
 
   /**
    * Compares {@code input} with what its position has held. Returns null if that is the same event,
-   * and otherwise the status to report. A batch's comparisons are in position order, and
-   * the producer has no pending checksums.
+   * and otherwise the status to report. A batch's comparisons are in position order, and the
+   * producer has no pending checksums.
    */
   InputResult.@Nullable Status compareInput(ProducerRow producer, Input input) {
     OptionalLong rangeStart = requireNonNull(producer.checksumRanges).findStart(input.position());

@@ -33,7 +33,9 @@ final class PendingChecksums {
 
   /** Writes the checksums that were added since the last update. */
   void writeUpdate(ByteWriter writer) {
-    writer.writeVarint(getUnloggedBytes()).writeRaw(row.getBuffer(), loggedBytes, getUnloggedBytes());
+    writer
+        .writeVarint(getUnloggedBytes())
+        .writeRaw(row.getBuffer(), loggedBytes, getUnloggedBytes());
     loggedBytes = row.getSize();
   }
 

@@ -2,9 +2,9 @@ package dev.dockslip.engine.input;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.input.ProducerRow.Change;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
-import dev.dockslip.engine.input.ProducerRow.Change;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
@@ -48,7 +48,6 @@ public final class ProducerTable implements InputOutcomes {
 
   /** The approximate heap size of a cached producer. */
   private static final int CACHED_PRODUCER_BYTES = 448;
-
 
   /** With more checksums in one entry, logging them twice would cost more than the rows do. */
   private static final int MAX_UPDATE_CHECKSUM_BYTES = 128;
@@ -111,6 +110,7 @@ public final class ProducerTable implements InputOutcomes {
     // The archive reads the position of an outbox from its row.
     scheduleChange(producer, ProducerRow.isOutbox(producer.id) ? Change.ROW : Change.POSITIONS);
   }
+
   Response.ProducerOpened openProducer(Request.OpenProducer request, Session session) {
     checkName(request.producer());
 

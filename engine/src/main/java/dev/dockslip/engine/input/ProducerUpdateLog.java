@@ -110,7 +110,8 @@ final class ProducerUpdateLog {
   boolean isFull() {
     int maxStepBytes = limits.maxEntryBytes() - limits.fullEntryBytes();
     return rowCount >= limits.pageRowCount()
-        || compactionBytes + openRow.getSize() >= Math.min(limits.fullEntryBytes(), maxStepBytes) / 2;
+        || compactionBytes + openRow.getSize()
+            >= Math.min(limits.fullEntryBytes(), maxStepBytes) / 2;
   }
 
   /** Passes each producer with updates to {@code rowWriter}, and deletes the updates. */

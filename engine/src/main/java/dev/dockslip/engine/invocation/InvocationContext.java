@@ -231,14 +231,11 @@ public final class InvocationContext implements Context {
     return guard.finish(result);
   }
 
-  private <E> void dispatchTrigger(
-      Application.KeyTypeBinding<E> binding) {
+  private <E> void dispatchTrigger(Application.KeyTypeBinding<E> binding) {
     KeyedHandler<E> handler = binding.handler();
     switch (invocation.trigger()) {
       case Trigger.Event event ->
-          handler.onEvent(
-              this,
-              decodeEvent(binding.keyType(), event.payload()));
+          handler.onEvent(this, decodeEvent(binding.keyType(), event.payload()));
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());

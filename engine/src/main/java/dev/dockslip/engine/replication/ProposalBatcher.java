@@ -77,7 +77,9 @@ final class ProposalBatcher {
 
   /** Reports that {@code proposer} has committed its whole log, or no longer leads. */
   void onReplicated(Proposer proposer) {
-    if (replicatingProposers.remove(proposer) && replicatingProposers.isEmpty() && !isNextExpedited) {
+    if (replicatingProposers.remove(proposer)
+        && replicatingProposers.isEmpty()
+        && !isNextExpedited) {
       long commitNanos = loop.getNanoTime() - lastReleaseNanos;
       setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), maxIntervalNanos));
       scheduleRelease();
