@@ -55,7 +55,8 @@ final class ProposalBatcher {
 
   ProposalBatcher(EventLoop loop) {
     this.loop = loop;
-    nextReleaseNanos = loop.getNanoTime();
+    lastReleaseNanos = loop.getNanoTime();
+    nextReleaseNanos = lastReleaseNanos;
   }
 
   void addProposal(Proposer proposer, long term, byte[] command) {
