@@ -33,6 +33,7 @@ final class ClientLoop {
 
   private final EventLoop eventLoop;
   private final RandomGenerator random;
+  private final SendPacer sendPacer;
   private final Set<Activity> activities = new LinkedHashSet<>();
   private final AtomicInteger operationCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
@@ -42,6 +43,7 @@ final class ClientLoop {
   ClientLoop(EventLoop eventLoop, RandomGenerator random) {
     this.eventLoop = eventLoop;
     this.random = random;
+    sendPacer = new SendPacer(eventLoop);
     eventLoop.execute(this::runTick);
   }
 
@@ -67,6 +69,11 @@ final class ClientLoop {
   /** Thread-safe. After {@link #close}, {@code task} may never run. */
   void execute(Runnable task) {
     eventLoop.execute(task);
+  }
+
+  /** See {@link SendPacer#wakeSender}. */
+  void wakeSender(Runnable sender) {
+    sendPacer.wakeSender(sender);
   }
 
   void schedule(long delayNanos, Runnable task) {

@@ -107,7 +107,7 @@ final class ProducerBuffer {
       lock.unlock();
     }
     if (wakeUp) {
-      loop.execute(queue.wakeUpTask);
+      loop.wakeSender(queue.wakeUpTask);
     }
     return future;
   }
