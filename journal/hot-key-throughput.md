@@ -26,7 +26,7 @@ events/s and saturated at about 143,000. The profile of that one thread is flat,
 | The JVM's default inlining limits | 147, 150, 135 | 183, 166, 176 | Not kept; see below |
 | Reuse the decoded state in the key's next run | | | Not built. A handler may change an object after storing it, and a codec may drop a field, so a replay could differ from the first run |
 
-**The spare thread** is optional work. A run never waits for it, and decodes its own event if that is
+**The spare thread** was [later removed](producer-updates.md). It was optional work. A run never waits for it, and decodes its own event if that is
 not ready, so a codec that fails or hangs is still reported for the one key. It has a thread of its own,
 since a hung codec must not occupy one that checkpoints need. We expected 15% and measured 26%, with a
 wide range before the change. A later set of three runs, with that change, gave only 165, 137 and 127,

@@ -1,6 +1,6 @@
 # Batching per node
 
-The code that this entry describes is not on main.
+The code that this entry describes is not on main. [Producer updates and a paced client](../producer-updates.md) replace two of its parts.
 
 ## Problem
 
