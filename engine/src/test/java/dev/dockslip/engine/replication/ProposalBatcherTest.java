@@ -94,6 +94,18 @@ class ProposalBatcherTest {
         .containsExactly("a at 0 ms", "b at 2 ms", "c at 2 ms", "d at 12 ms", "e at 13 ms");
   }
 
+  @Test
+  void firstProposalIsExpeditedOnAClockWithANegativeOrigin() {
+    clock.runFor(-1000);
+    ProposalBatcher newBatcher = new ProposalBatcher(clock);
+
+    newBatcher.expediteRelease();
+    newBatcher.addProposal(first, 1, "a".getBytes(UTF_8));
+    clock.runFor(0);
+
+    assertThat(appends).containsExactly("a at -1000 ms");
+  }
+
   private void propose(ProposalBatcher.Proposer proposer, String command) {
     batcher.addProposal(proposer, 1, (command + " ".repeat(paddingBytes)).getBytes(UTF_8));
     clock.runFor(0);
