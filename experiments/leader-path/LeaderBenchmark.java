@@ -20,18 +20,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Runs the events of {@code fleet} through one leader on one thread, without calls, firings,
  * turnover, replication or checkpoints. Prints the cost of an event, from admission to the
- * compressed entry. Arguments: the key count, and the pass count.
+ * compressed entry. Its argument is the key count, and each line of its input is a batch count.
  */
 public final class LeaderBenchmark {
   private static final int BATCH_SIZE = 100;
-  private static final int EVENTS_PER_PASS = 300_000;
+  private static final int INPUTS_PER_REQUEST = 5;
+  private static final int PRODUCER_COUNT = 67;
   private static final long START_TIME = 20_000L * 86_400_000;
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(FleetEvent.class);
   private static final com.sun.management.ThreadMXBean THREADS =
@@ -41,9 +44,10 @@ public final class LeaderBenchmark {
   private final FleetWorkload workload;
   private final PartitionProcessor leader;
   private int sequence;
-  private long position;
+  private int producer;
+  private final long[] positions = new long[PRODUCER_COUNT];
 
-  private LeaderBenchmark(int keyCount) {
+  public LeaderBenchmark(int keyCount) {
     FleetOptions options = new FleetOptions();
     new picocli.CommandLine(options).parseArgs("--no-calls");
     double[] weights = IntStream.range(0, keyCount).mapToDouble(i -> Math.pow(i + 50, -0.7)).toArray();
@@ -65,31 +69,36 @@ public final class LeaderBenchmark {
                 .addKeyType(FleetApplication.SHIPMENTS, handler)
                 .addOutput(FleetApplication.UPDATES)
                 .build());
-    fixture.handleRequest(leader, new Request.OpenProducer(0, "producer-1", 0, 1));
+    for (int producer = 0; producer < PRODUCER_COUNT; producer++) {
+      fixture.handleRequest(
+          leader, new Request.OpenNamedProducer(0, "producer-" + producer, 0, 0, 1, false, false));
+    }
     fixture.runUntilIdle(leader);
+    runBatches(keyCount / BATCH_SIZE);
   }
 
   public static void main(String[] arguments) {
     int keyCount = Integer.parseInt(arguments[0]);
     LeaderBenchmark benchmark = new LeaderBenchmark(keyCount);
-    benchmark.runPass(keyCount);
-    for (int pass = Integer.parseInt(arguments[1]); pass > 0; pass--) {
-      benchmark.runPass(EVENTS_PER_PASS);
+    for (Scanner input = new Scanner(System.in); input.hasNextInt(); ) {
+      System.out.println(Arrays.toString(benchmark.runBatches(input.nextInt())));
     }
   }
 
-  private void runPass(int eventCount) {
-    long[] batchNanos = new long[eventCount / BATCH_SIZE];
+  /** Returns the median ns, and the bytes: allocated, logged, compressed, in a main row. */
+  public long[] runBatches(int batchCount) {
+    int eventCount = batchCount * BATCH_SIZE;
+    long[] batchNanos = new long[batchCount];
     long allocatedBytes = 0;
     long rawBytes = 0;
     long compressedBytes = 0;
     for (int batch = 0; batch < batchNanos.length; batch++) {
-      Request.Produce request =
-          new Request.Produce(0, "producer-1", 1, position, position, createInputs());
+      List<Request.Produce> requests =
+          Stream.generate(this::createRequest).limit(BATCH_SIZE / INPUTS_PER_REQUEST).toList();
       int proposalCount = fixture.proposals.size();
       allocatedBytes -= THREADS.getCurrentThreadAllocatedBytes();
       long startNanos = System.nanoTime();
-      runBatch(request);
+      runBatch(requests);
       batchNanos[batch] = System.nanoTime() - startNanos;
       allocatedBytes += THREADS.getCurrentThreadAllocatedBytes();
       for (int index = proposalCount; index < fixture.proposals.size(); index++) {
@@ -108,34 +117,38 @@ public final class LeaderBenchmark {
         fixture.journal.get(
             new KeyId(FleetApplication.SHIPMENTS.name(), ShipmentIds.formatKey(500)).getRowKey());
     Arrays.sort(batchNanos);
-    System.out.printf(
-        "median %d ns, allocated %d, logged %d, compressed %d, main row %d bytes%n",
+    return new long[] {
         batchNanos[batchNanos.length / 2] / BATCH_SIZE,
         allocatedBytes / eventCount,
         rawBytes / eventCount,
         compressedBytes / eventCount,
-        row.length);
+        row.length
+    };
   }
 
-  private void runBatch(Request.Produce request) {
+  private void runBatch(List<Request.Produce> requests) {
     fixture.handleRequest(
         leader, new Request.DiscardEmits(0, FleetApplication.UPDATES.name(), new byte[0]));
-    fixture.handleRequest(leader, request);
+    requests.forEach(request -> fixture.handleRequest(leader, request));
     fixture.runUntilIdle(leader);
   }
 
-  private List<Input> createInputs() {
+  private Request.Produce createRequest() {
+    producer = (producer + 1) % PRODUCER_COUNT;
+    long previousPosition = positions[producer];
     List<Input> inputs = new ArrayList<>();
-    for (; inputs.size() < BATCH_SIZE; sequence++) {
+    for (; inputs.size() < INPUTS_PER_REQUEST; sequence++) {
       int shipmentNumber = workload.getShipmentNumber(sequence);
       String key = ShipmentIds.formatKey(shipmentNumber);
       FleetEvent event = workload.createEvent(sequence, key, START_TIME + sequence / 300);
       if (shipmentNumber < workload.getKeyCount() && !(event instanceof FleetEvent.Delivery)) {
         inputs.add(
             new Input(
-                ++position, FleetApplication.SHIPMENTS.name(), key, WRITER.writeValueAsBytes(event)));
+                ++positions[producer],
+                FleetApplication.SHIPMENTS.name(), key, WRITER.writeValueAsBytes(event)));
       }
     }
-    return inputs;
+    return new Request.Produce(
+        0, "producer-" + producer, 1, previousPosition, previousPosition, inputs);
   }
 }
