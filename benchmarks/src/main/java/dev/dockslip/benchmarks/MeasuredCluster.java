@@ -6,8 +6,7 @@ import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.PrintWriter;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,6 @@ record MeasuredCluster(
     ClientConfiguration clientConfiguration,
     @Nullable LocalCluster localCluster,
     @Nullable Integer killSeconds) {
-  private static final int DOWNTIME_SECONDS = 5;
 
   /** Returns the nodes' processes, or none if they are remote or one will be replaced. */
   List<ServerProcess> listServers() {
@@ -29,24 +27,11 @@ record MeasuredCluster(
         : localCluster.getNodes().stream().map(MeasuredCluster::findProcess).toList();
   }
 
-  /** Schedules the kill, if there is one. The future completes once the node is ready again. */
-  CompletableFuture<Void> scheduleRestart(PrintWriter progress) {
-    if (localCluster == null || killSeconds == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    LocalNode node = localCluster.getNodes().getFirst();
-    return CompletableFuture.runAsync(
-            node::kill, CompletableFuture.delayedExecutor(killSeconds, TimeUnit.SECONDS))
-        .thenRunAsync(
-            () -> {
-              long startNanos = System.nanoTime();
-              node.start();
-              localCluster.awaitReady(LocalCluster.START_TIMEOUT);
-              progress.printf(
-                  "Restarted node %d: ready after %d ms%n",
-                  node.getId(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-            },
-            CompletableFuture.delayedExecutor(DOWNTIME_SECONDS, TimeUnit.SECONDS));
+  /** Schedules the kill and the restart, if there are any. */
+  Optional<NodeRestart> scheduleRestart(BenchOptions options, PrintWriter progress) {
+    return localCluster == null || killSeconds == null
+        ? Optional.empty()
+        : Optional.of(new NodeRestart(localCluster, options, killSeconds, progress));
   }
 
   private static ServerProcess findProcess(LocalNode node) {
