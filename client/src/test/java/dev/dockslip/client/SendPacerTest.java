@@ -46,8 +46,7 @@ class SendPacerTest {
   private void wakeSenders(int countPerInterval, int intervalCount) {
     for (int index = 0; index < countPerInterval * intervalCount; index++) {
       long wakeNanos = loop.getNanoTime();
-      pacer.wakeSender(
-          () -> runs.add(new Run(loop.getNanoTime(), loop.getNanoTime() - wakeNanos)));
+      pacer.wakeSender(() -> runs.add(new Run(loop.getNanoTime(), loop.getNanoTime() - wakeNanos)));
       loop.advanceTime(Duration.ofNanos(SendPacer.INTERVAL_NANOS / countPerInterval));
     }
   }
