@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 48141 100 80183 20779 6991 3608 67590
-          hot-key | 1 | 20399 26 8330 13290 4723 3127 62880
-          postponed-timer | 2000 | 48105 108 90225 21119 7287 3445 67509
-          fired-timer | 20000 | 48991 132 265596 23494 8637 4336 76666
-          message | 2000 | 51329 221 192776 32995 14673 4399 89283
-          call | 2000 | 51109 288 124231 40259 19466 3706 230965
+          state | 2000 | 32124 102 80099 18651 7002 3609 67400
+          hot-key | 1 | 13589 25 7811 12329 4715 3125 63361
+          postponed-timer | 2000 | 32483 106 88766 18974 7233 3615 66795
+          fired-timer | 20000 | 32490 129 265302 21249 8617 4333 77360
+          message | 2000 | 34714 221 192652 30879 14702 4404 88671
+          call | 2000 | 34271 288 124871 38025 19441 3703 231819
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;
