@@ -7,6 +7,7 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.containment.AbortHandler;
 import dev.dockslip.server.containment.StopError;
 import dev.dockslip.server.logging.AsyncStandardError;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,6 +64,7 @@ final class NodeCommands {
           };
       TerminationSignals.runBeforeExit(shutdown);
       Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
+      AotCacheBuilder.startIfRequested();
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
     }

@@ -4,6 +4,7 @@ import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.startup.AotCacheBuilder;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
 import dev.dockslip.verification.chaos.restore.RestoreScenario;
 import dev.dockslip.verification.chaos.run.CheckedRun;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -125,8 +127,12 @@ public enum Scenario {
     }
     // A node exits when its heap, which has a fixed size, is exhausted. That fails the run.
     List<String> jvmOptions =
-        settings.chooseBySize(
-            JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"));
+        new ArrayList<>(
+            settings.chooseBySize(
+                JavaCommand.readNodeOptions(), List.of("-Xmx512m", "-XX:TieredStopAtLevel=1")));
+    if (!settings.isShort()) {
+      jvmOptions.addAll(AotCacheBuilder.prepareLocalClusterOptions("verification"));
+    }
     boolean usesProxies =
         this == PARTITION
             || this == RANDOM
