@@ -99,7 +99,7 @@ final class LogTailDamageTest {
     for (int trial = 0; trial < 1000; trial++) {
       disk = original.takeSnapshot();
       disk.crashAfterOperations(trial % 50);
-      catchIOException(this::openCondition);
+      var _ = catchIOException(this::openCondition);
       disk.losePower();
 
       assertThat(openCondition()).as("trial %d", trial).isEqualTo(Condition.INTACT);
