@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +31,6 @@ class SilentClientTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SILENT-F1", message = "firings after the handover")
   void timerDoesNotWaitAgainAfterAHandover() {
     findLeader().transferLeadership(0, findFollowers().getFirst());
     runFor(Duration.ofSeconds(2));
