@@ -50,6 +50,12 @@ The generation link can be one ahead of the remaining manifest. That counts as a
 **What changes.** A torn batch together with a damaged manifest file used to open as intact, and now counts as corrupt. A device that
 silently drops the newest seal's write and also damages that batch now passes; before, it had to drop two writes.
 
+## Results
+
+`CostBudgetTest` has a third fewer fsyncs and about 10% fewer log bytes in `state`. Alone, on `fleet` at 150,000/s, the change was inconclusive
+on a contended host: the commit p50 was 36, 22 and 95 ms before, and 21, 41 and 73 after. [Together with cheaper batches](producer-updates.md#results),
+it fell from 21 to 9 ms.
+
 ## Tests
 
 `LogTailDamageTest` has each row of the table, and power losses at every operation of a start. `LogCrashTest` requires that no sequence

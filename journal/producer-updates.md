@@ -34,6 +34,21 @@ and add about 25 bytes per batch before compression.
 | A shorter interval in `ProposalBatcher` | Not tried again. [Earlier runs](scaling.md) gained 1 ms for several points of CPU |
 | New segments without zeros | Not built. Filling doubles the log's bytes only until the log reaches its retention, and an fsync that extends a file takes several times longer |
 
+## Results
+
+`bin/bench --workload fleet --server-cores 0-7 --client-cores 8-15 --read-back-interval 500 --keys 1000000 --rate 150000 --duration 20`,
+three alternating runs on a quiet machine. The candidate has all four changes and [two fsyncs](commit-fsyncs.md). **The four were not measured
+alone**, nor at saturation, nor with one hot key.
+
+| | `17425b10` | `dfadeae3` |
+| --- | --- | --- |
+| Commit p50, ms | 21.4, 22.5, 18.4 | 9.1, 9.6, 9.3 |
+| Call-free p99, ms | 90, 100, 76 | 28, 44, 27 |
+| CPU per event, µs | 48.3, 48.5, 47.7 | 44.8, 44.0, 45.0 |
+| Disk bytes per event | 2,127, 2,123, 2,184 | 2,021, 2,033, 2,008 |
+
+The peers' bytes did not change. The goal of 1,100 disk bytes is missed.
+
 ## What failed
 
 The first expedited release of a node counted its interval from time 0. On a clock with a negative origin, that node never proposed again.
