@@ -154,7 +154,8 @@ enum Mutation {
           "engine.archive.ArchiveBarrier.handleProgress", "archivedIndex", Long.MAX_VALUE),
       "OneIdPerHold"),
   OPEN_BLOCKS_NOT_COUNTED(
-      Rewrite.replaceResult("engine.journal.Journal.isEntryFull", "GETFIELD reservedBytes", 0L),
+      Rewrite.replaceResult(
+          "engine.journal.Journal.getOpenEntryBytes", "GETFIELD reservedBytes", 0L),
       "NoFatalError"),
 
   SETTLED_RESULTS_NOT_PAGED(
