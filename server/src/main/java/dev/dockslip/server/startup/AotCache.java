@@ -19,8 +19,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
- * A directory with the JVM's ahead-of-time cache of classes and method profiles. See
- * journal/startup.md.
+ * A directory with the JVM's ahead-of-time cache of linked classes. See journal/startup.md.
  *
  * <p>The file's name is {@code KEY-CHECKSUM.aot}. The JVM's own validation does not suffice: it
  * compares only the sizes and times of the jars, and exits if the archived heap is damaged.

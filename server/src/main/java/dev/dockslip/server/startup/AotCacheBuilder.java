@@ -128,7 +128,15 @@ public final class AotCacheBuilder {
     command.addAll(prefix);
     command.addAll(
         JavaCommand.create(
-            List.of("-Xmx384m", "-XX:AOTCacheOutput=" + newFile),
+            List.of(
+                "-Xmx384m",
+                "-XX:TieredStopAtLevel=1",
+                // Method profiles should shorten the JIT compiler's warm-up, but have shown no
+                // gain.
+                // Record them again once a loaded restart shows one; see journal/startup.md.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTRecordTraining",
+                "-XX:AOTCacheOutput=" + newFile),
             List.of(),
             AotTraining.class.getName(),
             List.of(newFile.resolveSibling("cluster").toString())));

@@ -32,7 +32,6 @@ public final class AotTraining {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int TIMEOUT_EXIT_STATUS = 1;
 
-  /** Loads every class, and profiles the hottest methods. More was slow; see journal/startup.md. */
   private static final int ROUND_COUNT = 3;
 
   private static final int KEY_COUNT = 20;

@@ -38,7 +38,9 @@ public final class WriteAheadLog implements LogStore {
     /** Segments of 32 MiB, a retention of 4 GiB and a cache of 32 MiB. */
     public static final Settings DEFAULT = new Settings(32 << 20, 4L << 30, 32L << 20);
 
-    private static final long DEFAULT_REPLAY_BYTES = 1L << 30;
+    /** Half of the default retention. Less showed no gain under load; see journal/startup.md. */
+    private static final long DEFAULT_REPLAY_BYTES = 2L << 30;
+
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
     /** Validates the sizes. */
