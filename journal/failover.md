@@ -82,6 +82,14 @@ replica that is not the preferred leader now restarts its timer when a peer firs
 lease after a later one has. The simulator's `PEER_REFUSAL` does the same to whole nodes, behind a
 firewall that resets and refuses, and `LeaseMonitor` samples the leases.
 
+## Measurements
+
+`fleet` with 1 million keys at 150,000 events/s, on a slow machine whose nodes used about 90% of their 8 cores. The longest
+call-free latency in the second of the kill was 414, 530 and 551 ms at `4b72d3a0`, and 490, 288 and 295 ms at `afc352c5`.
+Both have the early election. In the four runs whose series we kept, the next seconds had 100 to 280 ms. **So the
+required 300 ms is not met reliably on saturated cores**, and we have no run without the early election on that machine.
+In the simulator, all inputs are processed within 60 ms of a kill.
+
 ## Measurements of the earlier prototype
 
 `bin/bench --workload fleet --rate 150000 --kill-at SECONDS`, with three nodes on 8 shared cores. Each row is one

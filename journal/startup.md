@@ -147,9 +147,9 @@ Four traps were in the runtime. A training cannot cover an application's classes
 
 | part | against the prototype |
 | --- | --- |
-| AOT cache with profiles | The same validation, and a much shorter training. It starts two minutes after the node, and does not pause. There is no `create-cache` |
+| AOT cache of classes | No method profiles. The same validation, and a much shorter training. It starts two minutes after the node, and does not pause. There is no `create-cache` |
 | Segment summaries | The same rule. Segments below 4 MiB have none, so only `SegmentSummaryTest` and real processes cover them |
-| `log.max-replay` | 1 GiB, as before |
+| `log.max-replay` | 2 GiB instead of 1, which changes nothing at the default retention |
 | The heap | `madvise(MADV_POPULATE_WRITE)` on up to four threads instead of atomic additions. It cannot harm a wrongly chosen address, and needs Linux 5.14 |
 | Inlining limits | Gone, together with G1's adaptive marking threshold |
 
@@ -176,9 +176,35 @@ The JVM refuses a cache for a class path with a directory, so the tests' nodes h
 benchmark and the full fault scenarios train once per build, before their nodes start. They therefore measure a node
 that has run before on this JDK and release, and not the first start after an upgrade.
 
+**Summaries.** Opening a log of 2 GiB took 2.1, 2.0 and 1.5 s without them, and 0.44, 0.55 and 0.45 s with them,
+alternating on a busy machine.
+
 **The heap.** On this virtual machine, `java -version` with `AlwaysPreTouch` and 4 GiB took 6.5 s, and 0.64 s when
 repeated at once, against 0.21 s without. Presumably the host takes back the pages that a guest has freed, so a restart after
 some seconds pays the higher price.
+
+## Under load, the restart still misses 6 s
+
+`fleet` with 1 million keys at 150,000 events/s and `--kill-at 15 --duration 30`, alternating on a machine without other
+work. It was a slow one, whose nodes used about 90% of their 8 cores before the kill. The candidate had all parts, with
+method profiles and a `log.max-replay` of 1 GiB.
+
+| | ready, s | p99 of the three windows, ms |
+| --- | --- | --- |
+| `4b72d3a0`, before | 15.0 | 138, 599, 2,820 |
+| | 13.0 | 191, 497, 1,809 |
+| | 14.0 | 150, 423, 1,275 |
+| `afc352c5` | 20.0 | 201, 5,931, 4,628 |
+| | 15.1 | 265, 6,066, 2,423 |
+| | 11.5 | 237, 485, 561 |
+
+**That is no gain, and two runs had a far worse tail.** We had expected the parts' gains to add up. Presumably a node with a
+tenth of the cores to spare is ready when its replay ends, however early that begins. We did not find the cause of the tail. It began
+about 8 s after the restart, before the node was ready, and by our estimate as the survivors' logs passed 1 GiB and caused checkpoints.
+
+So we took back the two parts that also affect a running node, and had shown no gain by themselves: the lower bound
+and the profiles. To try them again, set `log.max-replay`, and remove two options in `AotCacheBuilder`. What remains has not
+been compared under load.
 
 ## Not built: warming the application's code
 
