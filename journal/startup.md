@@ -172,6 +172,9 @@ One empty node of `dockslip server`, with a heap of 1 GiB on four cores of a bus
 | Without the cache | 5.0, 4.5, 4.6 | 9.6, 8.3, 10.4 |
 | With it, including the first JVM's time | 3.8, 3.2, 2.5 | 5.9, 5.7, 6.2 |
 
+That cache had profiles. With classes only (59 MB), the CPU seconds were 8.0, 7.0 and 7.0 against 11.1 and 9.5 without. The
+machine was then so overloaded that the times, 9.5 to 18 s against 12 and 19, say nothing.
+
 The JVM refuses a cache for a class path with a directory, so the tests' nodes have none and CI is no faster. The
 benchmark and the full fault scenarios train once per build, before their nodes start. They therefore measure a node
 that has run before on this JDK and release, and not the first start after an upgrade.
