@@ -28,6 +28,7 @@ final class LogReplayer {
   private final Arena arena;
   private long position;
   private Condition condition;
+  private @Nullable BatchHeader lastHeader;
 
   /** Holds the log's bytes from {@link #windowAddress} on, within one segment. */
   private ByteBuffer window = ByteBuffer.allocate(0);
@@ -93,6 +94,36 @@ final class LogReplayer {
     }
   }
 
+  /**
+   * Checks that no sealed batch follows the replayed ones, although one manifest file may be
+   * invalid, and leaves the proof of that for a restart after this one has torn a manifest file.
+   *
+   * <p>Only a batch that overwrites its predecessor's parity is sealed in a single file. An intact
+   * parity thus proves that no such batch became durable.
+   */
+  void verifyEnd(Segment head, boolean hasInvalidManifestFile) throws IOException {
+    BatchHeader header = lastHeader;
+    if (header == null
+        || header.address() < head.startAddress
+        || header.nonce() != manifest.nonce()
+        || head.endAddress != manifest.sealedAddress()) {
+      return;
+    }
+    int paddedBytes = Blocks.roundUp(header.batchBytes(), blockBytes);
+    ByteBuffer blocks = Blocks.allocateBuffer(arena, paddedBytes + blockBytes, blockBytes);
+    head.file.handle().read(header.address() - head.startAddress, blocks);
+    if (BatchParity.hasParity(blocks.rewind(), blockBytes)) {
+      return;
+    }
+    if (hasInvalidManifestFile) {
+      throw new CorruptLogException(
+          "a manifest file is damaged, and so is the batch at offset %d of %s that it may have sealed"
+              .formatted(head.getUsedBytes(), head.file.getName()));
+    }
+    BatchParity.writeParity(blocks, blockBytes);
+    head.file.handle().write(head.getUsedBytes(), blocks.slice(paddedBytes, blockBytes));
+  }
+
   /** Returns whether {@code segment} has a valid summary, which is then applied. */
   private boolean replaySummary(Segment segment, long endAddress) throws IOException {
     SegmentSummary summary = SegmentSummary.readFile(disk, segment, endAddress);
@@ -118,6 +149,7 @@ final class LogReplayer {
       }
       segment.summary.addBatch(batch, header);
       position = Math.max(position, header.position());
+      lastHeader = header;
       segment.endAddress += Blocks.roundUp(header.batchBytes(), blockBytes);
     }
   }
