@@ -26,6 +26,8 @@ public enum Table {
   INPUT_RESULT(8),
   /** Producer, range, last position: the checksums of consecutive inputs of a named producer. */
   INPUT_CHECKSUMS(30),
+  /** Index: the positions and checksums that one log entry has added to the rows of producers. */
+  PRODUCER_UPDATES(32),
   /** Producer: the token that it has stored with its position. */
   PRODUCER_TOKEN(31),
   /** Stream: the sequence numbers and subscriptions of an output or outbox. */
@@ -59,7 +61,9 @@ public enum Table {
   VIOLATION_COUNT(35),
   /** The key of a backlog row, index: a key that owns part of that row. */
   BACKLOG_SAMPLE(24),
-  /** Client id: a client that may hold input, for which timers wait. */
+  /**
+   * Client id: a client for whose input timers wait, and since when it owes an answer, if for long.
+   */
   KNOWN_CLIENT(40),
 
   /** One row, while calls are suspended: what a recovery or a restore has lost. */
