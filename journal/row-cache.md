@@ -41,6 +41,27 @@ These were rejected by reasoning, and not built:
 | More CLOCK credits for main rows, in shared slabs | Each pass would copy all main rows in order to evict the others |
 | Rows outside the heap | Slabs already hide them from the collector, and a dropped cache would need an explicit release |
 
+## Results
+
+One verified run of `fleet` with 4 million keys, on a machine whose load average was over 100, so only bytes and shares
+are meaningful. It wrote 1,222 bytes per event to the disks, and each node had 4.6 GiB resident. In percent of all CPU:
+
+| work | share | in the earlier profile, on an idler machine |
+| --- | --- | --- |
+| Reads in advance, with the insertion of their rows | 6.7 | 15 for all cold reads |
+| A handler's own cold reads | 1.4 | |
+| Checkpoints | 3.8 | 5.6 |
+| Followers' patches, with prefetching | 3.8 | 9.5 for all of the apply |
+| Followers' ordered rows | 6.3 | |
+
+We had expected the reads in advance to vanish. They include the bundles that followers change, which are rarely in
+memory; we did not separate those from main rows. Applying a patch's hunks directly to the slab would save at most the
+1.5% of `Delta.convert`, and was not built. [Ordered rows](../experiments/page-directory/README.md) were the larger item.
+
+**The table alone showed no gain in the total.** Three alternating runs of 20 s at saturation, with 4 million keys on an idle machine, took 35.6, 25.3 and
+29.0 µs per event before it (`17425b10`) and 27.3, 34.5 and 29.1 with it (`9399c727`). Disk bytes fell from 1,190 to 1,217 to between 1,122 and 1,173.
+The earlier build already had the smaller rows.
+
 ## The first build
 
 Single verified runs of 30 s on a machine whose other 18 cores went from idle to saturated during the series. The

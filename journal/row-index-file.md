@@ -41,3 +41,11 @@ every segment.
 | The first checkpoint after a start | reads the footers that the start skipped, for the segments' live bytes |
 | Disk | 16 bytes per row, twice during a merge |
 | Damage to a skipped footer | is found by that checkpoint, instead of the start |
+
+## Results
+
+A run of `fleet` with 1.2 million keys and a tenth of `limits.dirty-state` and `limits.row-index` stands for 12 million
+keys on 4 GiB heaps. It was verified, through a kill and a restart. The machine's load average was over 100, so its rate says
+nothing. Reads in advance took 9.9% of the CPU, against 5.7% with 4 million keys and the defaults, and checkpoints 7.8% against 3.8%. Look-ups in
+the file were 5.7%, half of them for checkpoints. The cache could remember a row's location, and spare those.
+The full size, and the time of a start, were not measured.

@@ -1,7 +1,7 @@
 # Splitting a partition
 
-The code that this entry describes is not on main. A second version is on branch `work/splits`,
-whose `journal/partition-split.md` has its design, its test results and what remains.
+The code that this entry describes is not on main. A [second version](../../experiments/partition-split/README.md) exists as a patch,
+with its design, its test results and what remains.
 
 ## Problem
 

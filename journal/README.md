@@ -1,0 +1,131 @@
+# Journal
+
+One entry per design decision, with the options tried and their numbers. [`bugs/`](bugs) has each bug by id, and [`unlanded/`](unlanded) designs that are not in the product.
+
+## Consensus and the log
+
+- [Consensus: an own Raft core](consensus.md)
+- [Fencing: the term, and a lease on top](fencing.md)
+- [The write-ahead log](write-ahead-log.md)
+- [Fsyncs on a commit's path](commit-fsyncs.md)
+- [Disk loss: rejoining as a non-voter](disk-loss.md)
+- [Handing leadership over](handover.md)
+- [Failing over without a timeout](failover.md)
+- [Time: bounds from a majority of clocks](majority-clock.md)
+- [The cluster's format version, and partition ids](format-version.md)
+
+## Rows
+
+- [State store: the row cache and its checkpoints](state-store.md)
+- [The point row store](point-row-store.md)
+- [The row cache](row-cache.md)
+- [The row index's file](row-index-file.md)
+- [The row dictionary](row-dictionary.md)
+- [Row deltas, and values in rows of their own](row-deltas.md)
+- [Changed ordered rows in memory](ordered-rows.md)
+- [Materializing state on followers](follower-state.md)
+- [When checkpoints run](checkpoint-scheduling.md)
+- [Encoding records: full values or deltas, and compression](record-encoding.md)
+- [Invocation records: logical or physical](invocation-records.md)
+- [Bounds on log entries, housekeeping and memory](entry-bounds.md)
+- [Sizing memory from the machine](memory-sizing.md)
+- [Bulk deletions](purges.md)
+
+## Values
+
+- [Exact values](exact-values.md)
+- [Classes of other languages and libraries, and vendors' JSON](foreign-values.md)
+- [The stored form of state](state-codec.md)
+- [Direct JSON for events and emits](direct-json.md)
+- [The encoding of arguments](text-encoding.md)
+
+## Input and clients
+
+- [Input deduplication](input-deduplication.md)
+- [Positions are compared with their content (N3)](position-content.md)
+- [The cost of small batches](producer-updates.md)
+- [Batching and failover in the client](client-batching.md)
+- [Memory that clients hold](client-memory.md)
+- [Handing a partition to another consumer (S1, N8)](consumer-handover.md)
+- [The identity of a cursor](cursor-identity.md)
+- [The HTTP API and observability](http-api.md)
+- [Kafka connectors](kafka-connectors.md)
+- [Verifying Kafka's offsets and transactions](kafka-verification.md)
+- [Submit and tail](submit-and-tail.md)
+
+## Scheduling and timers
+
+- [Work classes](work-classes.md)
+- [Overload: the collapse, and credit](credit.md)
+- [Submit times and the input watermark](input-watermark.md)
+- [Timers](timers.md)
+- [Timers after an outage](timer-storm.md)
+- [Scheduling handlers](handler-scheduling.md)
+- [Inline handlers or a virtual thread per invocation](handler-threads.md)
+- [One key's backlog](key-backlogs.md)
+- [Backlogs that outlasted a scenario](backlogs.md)
+- [Draining a backlog of calls](backlog-pacing.md)
+
+## Calls
+
+- [Call intents and ids](call-intents.md)
+- [When a call's outcome is known](call-outcomes.md)
+- [Three call queues](call-queues.md)
+- [Failures after a call](abandoned-calls.md)
+- [Calls that always fail](failing-calls.md)
+- [Open calls and blocked timers](open-calls.md)
+
+## Applications
+
+- [Isolating application versions](application-isolation.md)
+- [Containing inputs that kill a JVM](containment.md)
+- [Deployments and rate limits](deployments.md)
+- [Journal reads, replay and the test kit](replay.md)
+
+## Clusters and recovery
+
+- [The control plane](control-plane.md)
+- [Placement and leader balancing](placement.md)
+- [Scaling to 60 nodes](scaling.md)
+- [Reusing a dead node's id](node-id-reuse.md)
+- [A node's restart](startup.md)
+- [One online recovery, and starts that check the archive](recovery.md)
+- [Restored copies](restored-copies.md)
+- [The archive](archive.md)
+
+## Operation
+
+- [Security](security.md)
+- [The web console](console.md)
+- [Logging without blocking](logging.md)
+- [Packaging](packaging.md)
+- [Native libraries and noexec volumes](native-libraries.md)
+
+## Speed
+
+- [Baseline](baseline.md)
+- [The benchmark's load generator](benchmark-generator.md)
+- [The fleet workload](fleet.md)
+- [Tuning the main job](performance-tuning.md)
+- [The leader's path](leader-path.md)
+- [The throughput of one key](hot-key-throughput.md)
+- [Workloads that the engine was not tuned for](other-workloads.md)
+- [What the correctness fixes cost](cost-of-fixes.md)
+
+## Testing and audits
+
+- [Audits](audit.md)
+- [Audit of the archive, `restore` and `recover`](audit-archive.md)
+- [Audit of calls and commands](audit-calls.md)
+- [An independent attempt on the fixes of Kafka, clocks and store repair](audit-phase-1-fixes.md)
+- [The independent check of the redesigns](audit-redesigns.md)
+- [Independent test of values, positions and consumer handovers](audit-values.md)
+- [Bugs found](bugs.md)
+- [Checking the promises on real processes](chaos-testing.md)
+- [Verdicts that do not depend on speed](ci-verdicts.md)
+- [Bounds and application code in the engine](engine-review.md)
+- [Failing seeds after the last fixes](final-simulation.md)
+- [The poison scenario and the memory check](poison-scenario.md)
+- [Reproductions that format 4 made inapplicable](ported-reproductions.md)
+- [Whole-cluster simulation](simulation.md)
+- [Review of the changed tests](test-review.md)
