@@ -21,6 +21,9 @@ final class InputReporter {
   /** The time after which a caller that was blocked or refused counts as having caught up. */
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Exceeds the interval between calls of {@link #onTick}. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final class PartitionState implements Route.Observer {
     final Route route;
 
@@ -73,12 +76,14 @@ final class InputReporter {
   private final Set<ProducerSession> producers = new LinkedHashSet<>();
 
   private volatile boolean hasSource;
+  private long lastRunNanos;
 
   /** 0 until the client registers. */
   private long clientId;
 
   InputReporter(ClientLoop loop, Iterable<Route> routes) {
     this.loop = loop;
+    lastRunNanos = loop.getNanoTime();
     routes.forEach(route -> statesByPartition.put(route.getPartition(), new PartitionState(route)));
   }
 
@@ -95,6 +100,7 @@ final class InputReporter {
 
   /** Repeats the registrations that were refused. */
   void onTick() {
+    detectPause();
     if (clientId != 0) {
       statesByPartition.values().forEach(PartitionState::sendRegistration);
     }
@@ -162,6 +168,7 @@ final class InputReporter {
 
   void answerQuery(Response.InputQuery query) {
     PartitionState state = getState(query.partition());
+    detectPause();
     // Read first: an input that the report misses has a later submit time.
     InputReport report = new InputReport(query, loop.getNanoTime());
     producers.forEach(producer -> producer.reportInputs(report));
@@ -171,6 +178,18 @@ final class InputReporter {
       report.addDelayedInputs(state.delayStartNanos);
     }
     state.sendRequest(report.createRequest(clientId));
+  }
+
+  /**
+   * A source that had caught up before a pause of this process has not yet seen what has arrived
+   * since.
+   */
+  private void detectPause() {
+    long nowNanos = loop.getNanoTime();
+    if (hasSource && nowNanos - lastRunNanos > MIN_PAUSE_NANOS) {
+      statesByPartition.keySet().forEach(partition -> recordDelay(partition, lastRunNanos));
+    }
+    lastRunNanos = nowNanos;
   }
 
   private PartitionState getState(int partition) {

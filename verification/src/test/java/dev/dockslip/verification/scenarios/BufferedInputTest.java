@@ -349,6 +349,28 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void sourceThatResumesFromAPauseLeavesFiringsIncompleteUntilItCanHaveFetched() {
+    armTimers();
+    SimulatedClient process = new SimulatedClient(cluster, "other");
+    awaitResult(connectClient(process).openProducerAsync(ProducerSettings.named("source")))
+        .clearSourceTime();
+    setTimers("first");
+    Instant pauseTime = getTrueTime();
+    process.getProcess().pause();
+    runUntilDueTime(Duration.ofMillis(-100));
+
+    process.getProcess().resume();
+    runUntilDueTime(MAX_IDLE_LATENESS);
+    assertThat(firingsByKey.remove("first").inputWatermark())
+        .isBefore(pauseTime.plus(NETWORK_DELAY));
+
+    runFor(MAX_LATENESS);
+    setTimers("second");
+    runUntilDueTime(MAX_IDLE_LATENESS);
+    assertCompleteFirings("second");
+  }
+
+  @Test
   void clientThatHasCrashedDelaysTimersOnceAndIsThenForgotten() {
     armTimers();
     SimulatedClient process = new SimulatedClient(cluster, "other");
