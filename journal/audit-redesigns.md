@@ -32,3 +32,16 @@ No run had a loss or a wrong answer. The late timers were at most 8.8 s late.
 | [SILENT-F1](bugs/SILENT-F1-wait-after-each-handover.md) | The sampled late timers of seeds 202, 203 and 206 followed changes of leader while a client was silent |
 | CLOSE-F1 | 30 of 40 clients that were closed normally stayed registered, so timers waited for them. Found because each run's clients became silent at its end |
 | One timer of seed 203 | 8.8 s late in a burst that began during handovers. SILENT-F1 explains about 4 s, and the rest was not traced |
+
+## After the last fixes, at `e70d416b`
+
+| check | result |
+| --- | --- |
+| Seed 208: 10 faults, 2 bursts, an archive and small row limits; then a restore | 238,294 invocations, passed. No timer outside a fault was over 1.7 s late. Before the faults, 84 of the hot key's 96 firings were complete |
+| Simulator seeds 9,410,001 to 9,410,400 | passed |
+| The [clock cases](audit-phase-1-fixes.md) | 216 timers, none early, at most 0.1 s late |
+| CLOSE-F1, SOURCE-F1, SOURCE-F2 | Their reproductions no longer show them. SOURCE-F3 remains, in 2 of 400 firings |
+| MIRROR-F3 | Two damaged manifests after a SIGKILL lost nothing; the kill may have missed the window |
+| A file-by-file copy of a running sole node that lacked a table file | The node refuses to start, and names the partition |
+
+Seed 207 (95,693 invocations and a restore) passed just before, and `bin/dockslip demo` passed on a fresh clone of `eeb1bfc8`.
