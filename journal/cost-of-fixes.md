@@ -36,7 +36,7 @@ The median rate is 22% lower. The manifest mirror's thread takes 0.1 µs per eve
 
 ## With all fixes, on 4 million keys
 
-[Performance](../docs/performance.md#format-3) has the runs of `e8d22d81`. An earlier set with the same command, whose vCPUs waited under 10 s
+[Performance](#format-3) has the runs of `e8d22d81`. An earlier set with the same command, whose vCPUs waited under 10 s
 per run, gave the same ratio of 75%:
 
 | at saturation | `3f50a6f` | `4dea6414` |
@@ -47,3 +47,18 @@ per run, gave the same ratio of 75%:
 
 The latest timers at saturation are four times as late as before, presumably because they wait up to 3 s for announced inputs. Two runs of
 `e8d22d81` exceeded 5 s, which is K1. Nothing was tuned.
+
+## Format 3
+
+Three alternating runs of `fleet` for 45 s on one idle machine, with `--rate 150000,max --nominal-rate 260000`. The median saturation rate is 25% below that of format 2, `3f50a6f`.
+
+| measure | `3f50a6f` | `e8d22d81` |
+| --- | --- | --- |
+| At 150,000 events/s: commit p50, ms | 24; 29; 20 | 95; 44; 43 |
+| Commit p99, ms | **109**; **153**; 91 | **3,906**; **170**; **174** |
+| Latest timer, ms | 409; 432; 373 | **7,348**; 472; 465 |
+| At saturation: events/s | 236,868; 266,744; 236,745 | 159,584; 215,942; 176,604 |
+| CPU per event, µs | **33; 29; 33** | **45; 36; 42** |
+| Commit p99, ms | 601; 543; 678 | 4,526; 2,009; 3,740 |
+| Latest timer, ms | 961; 933; 1,484 | 4,600; 4,305; **6,029** |
+| Time that the vCPUs waited for their host, s | 20; 58; 39 | 218; 5; 39 |
