@@ -86,6 +86,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 
 - [The control plane](control-plane.md)
 - [Placement and leader balancing](placement.md)
+- [Splitting a partition](partition-split.md)
 - [Scaling to 60 nodes](scaling.md)
 - [Reusing a dead node's id](node-id-reuse.md)
 - [A node's restart](startup.md)

@@ -11,7 +11,7 @@ The archive and erasure were reviewed separately. Bugs has the test of each fix.
 | caveat | now |
 | --- | --- |
 | After a recovery, a resume position "can be past lost events" | It [precedes them](resume-points.md) |
-| A child's second copy has 512 KiB of positions, so inputs "can apply twice" | It has [all positions and outcomes](partition-split.md#forced-recovery) |
+| A child's second copy has 512 KiB of positions, so inputs "can apply twice" | There is [no second copy after a cutover](../partition-split.md#recoveries-and-restores) |
 | "A new leader can retry earlier" than a `Retry-After` | Only if its predecessor could not commit it |
 | Timers and messages can fill the disk, and add keys beyond `limits.row-index` | Handlers stop at a second bound; see below |
 | `abort()` leaves no evidence, "and the next leader runs the input too" | It costs one node |

@@ -9,6 +9,7 @@ import java.util.List;
  * One history of a cluster: from its founding, a recovery or a restore on.
  *
  * @param startTimeMillis about when its first upload began
+ * @param partitions the founding ones. Their logs name the children of their splits
  */
 public record Timeline(long id, long startTimeMillis, List<PartitionRange> partitions) {
   /** A partition, without its replicas. */
@@ -19,7 +20,7 @@ public record Timeline(long id, long startTimeMillis, List<PartitionRange> parti
     return new Timeline(
         placement.timelineId(),
         startTimeMillis,
-        placement.partitions().stream()
+        placement.listFoundingPartitions().stream()
             .map(partition -> new PartitionRange(partition.id(), partition.firstHash()))
             .toList());
   }

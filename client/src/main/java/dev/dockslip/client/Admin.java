@@ -1,7 +1,6 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.Limits;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -182,7 +181,7 @@ public final class Admin {
   public CompletableFuture<List<Response.FailedInvocation>> listFailures(
       Request.FailureKind kind, int limit, Predicate<? super Response.FailedInvocation> condition) {
     return PartitionListing.listEntries(
-        router.getPlacement(),
+        router,
         limit,
         condition,
         (partition, pageToken) ->
@@ -208,7 +207,7 @@ public final class Admin {
       Duration minAge, int limit, Predicate<? super Response.OpenCall> condition) {
     Ranges.checkRange("minAge", minAge, Duration.ZERO, Duration.ofMillis(Long.MAX_VALUE));
     return PartitionListing.listEntries(
-        router.getPlacement(),
+        router,
         limit,
         condition,
         (partition, pageToken) ->
@@ -254,13 +253,9 @@ public final class Admin {
   public CompletableFuture<Void> deleteSubscription(String output, String subscription) {
     Limits.checkKey("subscription name", subscription);
     CommandCondition condition = conditions.get();
+    SplitTracker splits = new SplitTracker(router, listPartitions());
     IntFunction<CompletableFuture<Void>> deletion =
-        partition ->
-            ConditionalCommand.start(
-                router,
-                condition,
-                (commandId, version) ->
-                    new Request.DeleteSubscription(partition, output, subscription, version));
+        partition -> deleteSubscription(partition, output, subscription, condition, splits);
     return findPartitionsWithOutput(output)
         .thenCompose(
             partitions ->
@@ -396,6 +391,27 @@ public final class Admin {
         .thenApply(done -> losses);
   }
 
+  /**
+   * Deletes a subscription from {@code partition}, and from the children that have inherited it.
+   */
+  private CompletableFuture<Void> deleteSubscription(
+      int partition,
+      String output,
+      String subscription,
+      CommandCondition condition,
+      SplitTracker splits) {
+    return ConditionalCommand.start(
+            router,
+            condition,
+            (commandId, version) ->
+                new Request.DeleteSubscription(partition, output, subscription, version))
+        .thenCompose(
+            deleted ->
+                callPartitions(
+                    splits.takeNewChildren(partition),
+                    child -> deleteSubscription(child, output, subscription, condition, splits)));
+  }
+
   private Request.GetPartitionStatus createStatusRequest(int partition) {
     router.checkPartition(partition);
     return new Request.GetPartitionStatus(partition);
@@ -439,7 +455,7 @@ public final class Admin {
   }
 
   private List<Integer> listPartitions() {
-    return router.getPlacement().partitions().stream().map(Placement.Partition::id).toList();
+    return router.listPartitions();
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
 public final class ClusterAdmin {
@@ -112,6 +113,76 @@ public final class ClusterAdmin {
    * that starts after this one has ended.
    */
   public CompletableFuture<Void> setMemberState(int nodeId, Placement.MemberState state) {
+    return sendCommand(
+        "setting node " + nodeId + " to " + state,
+        version -> new Request.ChangeMemberState(nodeId, state, version));
+  }
+
+  /**
+   * Gives the upper half of the keys of {@code partition} to a new partition, and returns that
+   * one's id. See {@link #startSplit} and {@link #waitForSplit}.
+   */
+  public CompletableFuture<Integer> splitPartition(int partition, Duration timeout) {
+    Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);
+    long firstHash = findMiddleHash(partition);
+    return startSplit(firstHash).thenCompose(started -> waitForSplit(firstHash, timeout));
+  }
+
+  /** Returns the {@link Placement#hashKey} at which the upper half of {@code partition} starts. */
+  public long findMiddleHash(int partition) {
+    router.checkPartition(partition);
+    Placement placement = router.getPlacement();
+    long firstHash = placement.getGroup(partition).firstHash();
+    long lastHash = placement.getLastHash(placement.getGroup(partition));
+    if (firstHash == lastHash) {
+      throw new IllegalArgumentException(
+          "partition " + partition + " has only hash " + firstHash + ", and cannot be split");
+    }
+    return firstHash + (lastHash - firstHash) / 2 + 1;
+  }
+
+  /**
+   * Starts to give the hashes from {@code firstHash} to the end of their partition to a new
+   * partition. Repeating it has no effect. Fails with {@code CONFLICT} while that partition moves
+   * or is being split, lacks a replica, or has suspended calls.
+   */
+  public CompletableFuture<Void> startSplit(long firstHash) {
+    Ranges.checkRange("firstHash", firstHash, 0L, Long.MAX_VALUE);
+    return sendCommand(
+        "the split at hash " + firstHash, version -> new Request.SplitPartition(firstHash));
+  }
+
+  /**
+   * Returns the id of the partition that starts at {@code firstHash}, once it owns its keys. Fails
+   * with {@code TIMEOUT} after {@code timeout}, which does not stop the split.
+   */
+  public CompletableFuture<Integer> waitForSplit(long firstHash, Duration timeout) {
+    Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);
+    return loop.startOperation(
+        result -> {
+          long startNanos = loop.getNanoTime();
+          repeatUntilDone(
+              result,
+              () -> {
+                Placement.Partition owner = router.getPlacement().findPartitionByHash(firstHash);
+                if (owner.firstHash() == firstHash) {
+                  result.complete(owner.id());
+                } else if (loop.getNanoTime() - startNanos >= timeout.toNanos()) {
+                  result.completeExceptionally(
+                      new DockslipException(
+                          DockslipException.Reason.TIMEOUT,
+                          "the split of partition %d at hash %d has not finished within %d ms; it continues, and needs all replicas of the new partition"
+                              .formatted(owner.id(), firstHash, timeout.toMillis())));
+                }
+              });
+        });
+  }
+
+  /**
+   * Repeats a command to the control group, with the latest placement version that it has reported.
+   */
+  private CompletableFuture<Void> sendCommand(
+      String description, LongFunction<Request> requestFactory) {
     AtomicLong knownVersion = new AtomicLong(router.getPlacement().version());
     CompletableFuture<Response> answer =
         loop.startOperation(
@@ -128,16 +199,14 @@ public final class ClusterAdmin {
                     } else if (!(response instanceof Response.Failure failure
                         && failure.code() == ErrorCode.NOT_LEADER)) {
                       result.completeExceptionally(
-                          DockslipException.fromResponse(
-                              "setting node " + nodeId + " to " + state, response));
+                          DockslipException.fromResponse(description, response));
                     }
                   };
               repeatUntilDone(
                   result,
                   () -> {
                     Placement placement = router.getPlacement();
-                    Request request =
-                        new Request.ChangeMemberState(nodeId, state, knownVersion.get());
+                    Request request = requestFactory.apply(knownVersion.get());
                     placement
                         .controlGroup()
                         .replicas()

@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param nodes every member that has not been removed
  * @param groups the partitions, and then the control group
  * @param hotKeys the keys with the most handler runs, the hottest first
+ * @param pendingPartitions the children of splits that are still copying their rows
  */
 public record ClusterStatus(
     long placementVersion,
     int formatVersion,
     List<NodeState> nodes,
     List<GroupState> groups,
-    List<Response.HotKey> hotKeys) {
+    List<Response.HotKey> hotKeys,
+    List<Integer> pendingPartitions) {
   private static final int MAX_HOT_KEY_COUNT = 10;
 
   /**
@@ -64,9 +68,15 @@ public record ClusterStatus(
       IntFunction<String> linkStates) {
     List<GroupState> groups = new ArrayList<>();
     Map<Integer, GroupState> ledGroups = new HashMap<>();
+    Set<Integer> pendingIds = new TreeSet<>();
     reports.forEach(
         (nodeId, report) -> {
           for (Response.GroupStatus status : report.ledGroups()) {
+            if (status.group() != Placement.CONTROL_GROUP_ID
+                && placement.findPartitionById(status.group()) == null) {
+              pendingIds.add(status.group());
+              continue;
+            }
             Placement.Partition assignment = placement.getGroup(status.group());
             ledGroups.merge(
                 status.group(),
@@ -99,13 +109,18 @@ public record ClusterStatus(
             .flatMap(group -> requireNonNull(group.status()).hotKeys().stream())
             .sorted(Comparator.comparingLong(Response.HotKey::runsPerSecond).reversed())
             .limit(MAX_HOT_KEY_COUNT)
-            .toList());
+            .toList(),
+        List.copyOf(pendingIds));
   }
 
-  /** Returns whether every group has a leader and all its replicas, and no move is in progress. */
+  /**
+   * Returns whether every group has a leader and all its replicas, and no move or split is in
+   * progress.
+   */
   public boolean hasConverged() {
-    return groups.stream()
-        .noneMatch(group -> group.underReplicated() || group.assignment().isMoving());
+    return pendingPartitions.isEmpty()
+        && groups.stream()
+            .noneMatch(group -> group.underReplicated() || group.assignment().isMoving());
   }
 
   private static NodeState createNodeState(

@@ -20,6 +20,7 @@ final class FailedInputScan {
   private final IntSupplier maxReplyBytes;
   private final ObjLongConsumer<Outcome> listener;
   private final CompletableFuture<Void> result;
+  private final SplitTracker splits;
   private int remainingPartitionCount;
 
   FailedInputScan(
@@ -33,6 +34,7 @@ final class FailedInputScan {
     this.maxReplyBytes = maxReplyBytes;
     this.listener = listener;
     this.result = result;
+    splits = new SplitTracker(router, router.listPartitions());
   }
 
   void start(String producer, long firstPosition, IntToLongFunction lastPositions) {
@@ -52,9 +54,21 @@ final class FailedInputScan {
               router,
               request,
               Response.FailedInputs.class,
-              page -> handlePage(range, page),
+              page -> {
+                followSplits(range, pageToken);
+                handlePage(range, page);
+              },
               result::completeExceptionally)
           .start(router.getRequestTimeout());
+    }
+  }
+
+  private void followSplits(Range range, byte[] pageToken) {
+    for (int child : splits.takeNewChildren(range.partition())) {
+      remainingPartitionCount++;
+      requestPage(
+          new Range(child, range.producer(), range.firstPosition(), range.lastPosition()),
+          pageToken);
     }
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One event that its partition deduplicates by an idempotency key, without a producer. */
 final class IdempotentSubmission {
+  private final Router router;
   private final InputReporter reporter;
   private final Request.SubmitEvent request;
   private final CompletableFuture<Outcome> result;
@@ -17,6 +18,7 @@ final class IdempotentSubmission {
 
   private IdempotentSubmission(
       Router router, Request.SubmitEvent request, CompletableFuture<Outcome> result) {
+    this.router = router;
     this.request = request;
     this.result = result;
     reporter = router.getInputReporter();
@@ -57,7 +59,7 @@ final class IdempotentSubmission {
             submission.payload(),
             maxWait.toMillis(),
             submission.traceContext(),
-            reporter.addSingleEvent(partition, id, submission));
+            reporter.addSingleEvent(id, submission));
     Duration timeout = router.getRequestTimeout().plus(maxWait);
     CompletableFuture<Outcome> outcome =
         router
@@ -65,7 +67,7 @@ final class IdempotentSubmission {
             .startOperation(
                 result -> new IdempotentSubmission(router, request, result).call.start(timeout));
     var unused =
-        outcome.whenComplete((value, failure) -> reporter.removeSingleEvent(partition, id));
+        outcome.whenComplete((value, failure) -> reporter.removeSingleEvent(id, submission.key()));
     return outcome;
   }
 
@@ -77,7 +79,7 @@ final class IdempotentSubmission {
     DockslipException.Reason reason = cause.getReason();
     if (reason == DockslipException.Reason.OVERLOADED
         || reason == DockslipException.Reason.TIMEOUT) {
-      reporter.recordDelay(request.partition(), request.submitNanos());
+      reporter.recordDelay(router.findPartition(request.key()), request.submitNanos());
     }
     if (reason != DockslipException.Reason.CONFLICT && call.hasUnansweredAttempt()) {
       result.complete(new Outcome(Outcome.Status.UNKNOWN, null, cause.getMessage()));

@@ -77,6 +77,11 @@ final class InputBatch {
         token);
   }
 
+  /** Takes over the attempts of {@code whole}, which a split has divided. */
+  void inheritAttempts(InputBatch whole) {
+    unrefusedAttemptCount = whole.unrefusedAttemptCount;
+  }
+
   void recordRefusal() {
     inFlight = false;
     unrefusedAttemptCount--;

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -82,6 +83,46 @@ final class InputLedger {
     lastBatchedPosition = batch.getLastPosition();
     batches.add(batch);
     return batch;
+  }
+
+  /**
+   * Moves the inputs from {@code firstHash} on to the empty ledger of a split's {@code child}, and
+   * returns their cost. Both must {@link #prepareResend} afterwards.
+   *
+   * <p>The child has inherited at least the position that this ledger knows. Each unanswered batch
+   * is divided in two, so that a refusal still stops the same later inputs.
+   */
+  long moveInputs(long firstHash, InputLedger child) {
+    List<InputBatch> unanswered = batches.stream().filter(batch -> !batch.isQuery()).toList();
+    lastBatchedPosition = getAnsweredPosition();
+    batches.clear();
+    child.acceptedPosition = acceptedPosition;
+    child.lastBatchedPosition = lastBatchedPosition;
+    for (Iterator<PendingInput> inputs = acceptedInputs.values().iterator(); inputs.hasNext(); ) {
+      PendingInput input = inputs.next();
+      if (input.getKeyHash() >= firstHash) {
+        inputs.remove();
+        child.acceptedInputs.put(input.getPosition(), input);
+        child.acceptedBytes += input.getCost();
+      }
+    }
+    acceptedBytes -= child.acceptedBytes;
+    long movedBytes = child.acceptedBytes;
+    for (InputBatch batch : unanswered) {
+      List<PendingInput> kept = new ArrayList<>();
+      List<PendingInput> moved = new ArrayList<>();
+      batch
+          .getInputs()
+          .forEach(input -> (input.getKeyHash() >= firstHash ? moved : kept).add(input));
+      if (!kept.isEmpty()) {
+        addBatch(kept).inheritAttempts(batch);
+      }
+      if (!moved.isEmpty()) {
+        child.addBatch(moved).inheritAttempts(batch);
+        movedBytes += moved.stream().mapToLong(PendingInput::getCost).sum();
+      }
+    }
+    return movedBytes;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.dockslip.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.BufferedKey;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -11,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Tells the partitions which input this client holds for them, so that timers fire in order with
@@ -26,9 +28,6 @@ final class InputReporter {
 
   private final class PartitionState implements Route.Observer {
     final Route route;
-
-    /** The unanswered single events, oldest first. Guarded by this object's monitor. */
-    final Map<Object, BufferedKey> singleEvents = new LinkedHashMap<>();
 
     boolean needsRegistration = true;
     boolean hasDelay;
@@ -58,21 +57,20 @@ final class InputReporter {
         route.send(request, response -> needsRegistration |= response instanceof Response.Failure);
       }
     }
-
-    synchronized void reportSingleEvents(InputReport report) {
-      if (!singleEvents.isEmpty()) {
-        Map<Long, BufferedKey> keysByHash = new HashMap<>();
-        if (!report.query.keyHashes().isEmpty()) {
-          singleEvents.values().forEach(key -> keysByHash.putIfAbsent(key.keyHash(), key));
-        }
-        report.addBufferedInputs(
-            singleEvents.values().iterator().next().submitNanos(), keysByHash::get);
-      }
-    }
   }
+
+  /** An unanswered single event, with the {@link Placement#hashKey} of its key. */
+  private record SingleEvent(long placementHash, BufferedKey key) {}
 
   private final ClientLoop loop;
   private final Map<Integer, PartitionState> statesByPartition = new LinkedHashMap<>();
+  private final Supplier<Placement> placementSupplier;
+
+  /**
+   * By founding partition, so that no split moves one, and oldest first. Each map guards itself.
+   */
+  private final Map<Integer, Map<Object, SingleEvent>> singleEvents = new HashMap<>();
+
   private final Set<ProducerSession> producers = new LinkedHashSet<>();
 
   private volatile boolean hasSource;
@@ -81,7 +79,12 @@ final class InputReporter {
   /** 0 until the client registers. */
   private long clientId;
 
-  InputReporter(ClientLoop loop, Iterable<Route> routes) {
+  InputReporter(ClientLoop loop, Iterable<Route> routes, Supplier<Placement> placementSupplier) {
+    this.placementSupplier = placementSupplier;
+    placementSupplier
+        .get()
+        .listFoundingPartitions()
+        .forEach(partition -> singleEvents.put(partition.id(), new LinkedHashMap<>()));
     this.loop = loop;
     lastRunNanos = loop.getNanoTime();
     routes.forEach(route -> statesByPartition.put(route.getPartition(), new PartitionState(route)));
@@ -95,6 +98,19 @@ final class InputReporter {
         state.route.addObserver(state);
         state.sendRegistration();
       }
+    }
+  }
+
+  /** See {@link Router.NodeObserver#onSplit}. */
+  void onSplit(Route parent, Route child) {
+    PartitionState inherited = getState(parent.getPartition());
+    PartitionState state = new PartitionState(child);
+    state.hasDelay = inherited.hasDelay;
+    state.delayStartNanos = inherited.delayStartNanos;
+    state.delayEndNanos = inherited.delayEndNanos;
+    statesByPartition.put(child.getPartition(), state);
+    if (clientId != 0) {
+      child.addObserver(state);
     }
   }
 
@@ -136,21 +152,22 @@ final class InputReporter {
   }
 
   /** Returns the submit time of a single event that {@code id} identifies. Thread-safe. */
-  long addSingleEvent(int partition, Object id, Submission submission) {
+  long addSingleEvent(Object id, Submission submission) {
     long keyHash = BufferedKey.hashKey(submission.keyType(), submission.key());
-    PartitionState state = getState(partition);
-    synchronized (state) {
+    long placementHash = Placement.hashKey(submission.key());
+    Map<Object, SingleEvent> events = getSingleEvents(placementHash);
+    synchronized (events) {
       long submitNanos = loop.getNanoTime();
-      state.singleEvents.put(id, new BufferedKey(keyHash, submitNanos));
+      events.put(id, new SingleEvent(placementHash, new BufferedKey(keyHash, submitNanos)));
       return submitNanos;
     }
   }
 
   /** Thread-safe. */
-  void removeSingleEvent(int partition, Object id) {
-    PartitionState state = getState(partition);
-    synchronized (state) {
-      state.singleEvents.remove(id);
+  void removeSingleEvent(Object id, String key) {
+    Map<Object, SingleEvent> events = getSingleEvents(Placement.hashKey(key));
+    synchronized (events) {
+      events.remove(id);
     }
   }
 
@@ -172,7 +189,7 @@ final class InputReporter {
     // Read first: an input that the report misses has a later submit time.
     InputReport report = new InputReport(query, loop.getNanoTime());
     producers.forEach(producer -> producer.reportInputs(report));
-    state.reportSingleEvents(report);
+    reportSingleEvents(state.route, report);
     state.hasDelay &= report.getOldestNanos() < state.delayEndNanos;
     if (state.hasDelay) {
       report.addDelayedInputs(state.delayStartNanos);
@@ -190,6 +207,33 @@ final class InputReporter {
       statesByPartition.keySet().forEach(partition -> recordDelay(partition, lastRunNanos));
     }
     lastRunNanos = nowNanos;
+  }
+
+  private void reportSingleEvents(Route route, InputReport report) {
+    Placement placement = placementSupplier.get();
+    Map<Object, SingleEvent> events = getSingleEvents(route.getFirstHash());
+    Map<Long, BufferedKey> keysByHash = new LinkedHashMap<>();
+    synchronized (events) {
+      for (SingleEvent event : events.values()) {
+        if (placement.findPartitionByHash(event.placementHash()).id() == route.getPartition()) {
+          keysByHash.putIfAbsent(event.key().keyHash(), event.key());
+          if (report.query.keyHashes().isEmpty()) {
+            break;
+          }
+        }
+      }
+    }
+    if (!keysByHash.isEmpty()) {
+      report.addBufferedInputs(
+          keysByHash.values().iterator().next().submitNanos(), keysByHash::get);
+    }
+  }
+
+  private Map<Object, SingleEvent> getSingleEvents(long placementHash) {
+    Placement placement = placementSupplier.get();
+    return requireNonNull(
+        singleEvents.get(
+            placement.getFoundingAncestor(placement.findPartitionByHash(placementHash)).id()));
   }
 
   private PartitionState getState(int partition) {

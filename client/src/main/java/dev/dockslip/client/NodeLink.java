@@ -209,6 +209,8 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       } else {
         disconnect("refused a frame: " + failure.message());
       }
+    } else if (ready && response instanceof Response.Metadata metadata) {
+      adoptMetadata(metadata);
     } else if (ready) {
       listener.onNotification(this, response);
     }
@@ -241,6 +243,10 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       disconnect("answered GetMetadata with " + response);
       return;
     }
+    adoptMetadata(metadata);
+  }
+
+  private void adoptMetadata(Response.Metadata metadata) {
     String mismatch = listener.findMismatch(this, metadata);
     if (mismatch != null) {
       if (!mismatch.equals(problem)) {

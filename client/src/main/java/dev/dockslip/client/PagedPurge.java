@@ -1,10 +1,14 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs a {@link Request.Purge} to its end, with one request per partition in flight. */
@@ -18,8 +22,10 @@ final class PagedPurge {
   private final Router router;
   private final RequestFactory factory;
   private final AtomicLong deletedCount = new AtomicLong();
+  private final SplitTracker splits;
 
-  private PagedPurge(Router router, RequestFactory factory) {
+  private PagedPurge(Router router, List<Integer> partitions, RequestFactory factory) {
+    splits = new SplitTracker(router, partitions);
     this.router = router;
     this.factory = factory;
   }
@@ -30,7 +36,7 @@ final class PagedPurge {
    */
   static CompletableFuture<Long> start(
       Router router, CommandCondition condition, List<Integer> partitions, RequestFactory factory) {
-    PagedPurge purge = new PagedPurge(router, factory);
+    PagedPurge purge = new PagedPurge(router, partitions, factory);
     return switch (condition.getMode()) {
       case READ_ONLY -> purge.readBounds(partitions, condition).thenApply(read -> 0L);
       case APPLY_ONLY -> purge.deletePages(partitions, condition);
@@ -54,20 +60,27 @@ final class PagedPurge {
     List<Integer> targets =
         partitions.stream().filter(partition -> condition.getState(partition).length > 0).toList();
     return Admin.callPartitions(
-            targets,
-            partition -> {
-              CompletableFuture<Void> completion = new CompletableFuture<>();
-              handlePage(
-                  partition, sendRequest(partition, condition.getState(partition)), completion);
-              return completion;
-            })
+            targets, partition -> deleteFrom(partition, condition.getState(partition)))
         .thenApply(finished -> deletedCount.get());
+  }
+
+  /** Runs the purge from {@code pageToken} on, in {@code partition} and in its new children. */
+  private CompletableFuture<Void> deleteFrom(int partition, byte[] pageToken) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    Map<Integer, byte[]> childTokens = new ConcurrentSkipListMap<>();
+    handlePage(partition, sendRequest(partition, pageToken, childTokens), childTokens, completion);
+    return completion.thenCompose(
+        finished ->
+            Admin.callPartitions(
+                List.copyOf(childTokens.keySet()),
+                child -> deleteFrom(child, requireNonNull(childTokens.get(child)))));
   }
 
   /** Completes one future, because a chain of futures would grow with the number of pages. */
   private void handlePage(
       int partition,
       CompletableFuture<Response.Purged> answer,
+      Map<Integer, byte[]> childTokens,
       CompletableFuture<Void> completion) {
     var unused =
         answer.whenComplete(
@@ -87,18 +100,43 @@ final class PagedPurge {
               if (page.nextPageToken().length == 0) {
                 completion.complete(null);
               } else {
-                handlePage(partition, requestNextPage(partition, page), completion);
+                handlePage(
+                    partition,
+                    requestNextPage(partition, page, childTokens),
+                    childTokens,
+                    completion);
               }
             });
   }
 
-  private CompletableFuture<Response.Purged> requestNextPage(int partition, Response.Purged page) {
+  private CompletableFuture<Response.Purged> requestNextPage(
+      int partition, Response.Purged page, Map<Integer, byte[]> childTokens) {
     return page.waiting()
         ? router
             .getLoop()
             .startDelay(Admin.STOP_POLL_INTERVAL)
-            .thenCompose(elapsed -> sendRequest(partition, page.nextPageToken()))
-        : sendRequest(partition, page.nextPageToken());
+            .thenCompose(elapsed -> sendRequest(partition, page.nextPageToken(), childTokens))
+        : sendRequest(partition, page.nextPageToken(), childTokens);
+  }
+
+  /** Adds the page at which each new child must continue to {@code childTokens}. */
+  private CompletableFuture<Response.Purged> sendRequest(
+      int partition, byte[] pageToken, Map<Integer, byte[]> childTokens) {
+    Request.Purge request = factory.createRequest(partition, pageToken);
+    // Emits stay in the parent, and a request about one key follows that key.
+    boolean concernsChildren =
+        !(request instanceof Request.DiscardEmits || request instanceof Request.ToKey);
+    return router
+        .call(request, Response.Purged.class)
+        .thenApply(
+            page -> {
+              if (concernsChildren) {
+                splits
+                    .takeNewChildren(partition)
+                    .forEach(child -> childTokens.put(child, pageToken));
+              }
+              return page;
+            });
   }
 
   private CompletableFuture<Response.Purged> sendRequest(int partition, byte[] pageToken) {

@@ -8,8 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to a partition's leader, repeated across failover and overload. At most one of its
- * two callbacks runs, once, and never inside {@link #start}.
+ * One request to a partition's leader, repeated across failover and overload. A request about a key
+ * follows that key through splits. At most one of its two callbacks runs, once, and never inside
+ * {@link #start}.
  */
 final class PartitionCall<R extends Response> implements Route.Observer, ClientLoop.Activity {
   /** A timeout for requests that are retried for as long as their owner exists. */
@@ -20,12 +21,14 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
       " (an earlier attempt was not answered, and may have taken effect)";
 
   private final ClientLoop loop;
-  private final Route route;
-  private final Request.ToPartition request;
+  private final Router router;
   private final Class<R> responseType;
   private final Consumer<R> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private final Backoff backoff;
+  private final int splitCount;
+  private Route route;
+  private Request.ToPartition request;
   private Duration timeout = NO_TIMEOUT;
   private long startTimeNanos;
   private boolean inFlight;
@@ -45,7 +48,9 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     loop = router.getLoop();
+    this.router = router;
     route = router.getRoute(request.partition());
+    splitCount = route.getSplitCount();
     backoff = Backoff.createForOverload(loop.getRandom());
   }
 
@@ -101,7 +106,24 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     fail(cause);
   }
 
+  private void followSplits() {
+    if (request instanceof Request.ToKey keyRequest) {
+      int partition = router.getPlacement().findPartition(keyRequest.key()).id();
+      if (partition != route.getPartition()) {
+        route.removeObserver(this);
+        request = keyRequest.withPartition(partition);
+        route = router.getRoute(partition);
+        route.addObserver(this);
+      }
+    } else if (route.getSplitCount() != splitCount) {
+      request = Requests.withoutWait(request);
+    }
+  }
+
   private void sendAttempt() {
+    if (!finished && !inFlight) {
+      followSplits();
+    }
     if (!finished && !inFlight && route.isConnected()) {
       inFlight = true;
       unansweredAttemptCount++;

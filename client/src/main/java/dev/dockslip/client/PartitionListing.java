@@ -1,6 +1,6 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.Placement;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,38 +17,40 @@ final class PartitionListing<T> {
     CompletableFuture<Page<T>> readPage(int partition, byte[] pageToken);
   }
 
-  private final List<Placement.Partition> partitions;
+  private record PendingPage(int partition, byte[] pageToken) {}
+
+  private final ArrayDeque<PendingPage> pendingPages = new ArrayDeque<>();
+  private final SplitTracker splits;
   private final int limit;
   private final Predicate<? super T> condition;
   private final PageReader<T> reader;
   private final List<T> entries = new ArrayList<>();
 
   private PartitionListing(
-      List<Placement.Partition> partitions,
-      int limit,
-      Predicate<? super T> condition,
-      PageReader<T> reader) {
+      Router router, int limit, Predicate<? super T> condition, PageReader<T> reader) {
     this.condition = condition;
-    this.partitions = partitions;
+    List<Integer> partitions = router.listPartitions();
+    partitions.forEach(partition -> pendingPages.add(new PendingPage(partition, FIRST_PAGE_TOKEN)));
+    splits = new SplitTracker(router, partitions);
     this.limit = limit;
     this.reader = reader;
   }
 
   /** Ends before the first entry that fails {@code condition}. */
   static <T> CompletableFuture<List<T>> listEntries(
-      Placement placement, int limit, Predicate<? super T> condition, PageReader<T> reader) {
+      Router router, int limit, Predicate<? super T> condition, PageReader<T> reader) {
     Ranges.checkRange("limit", limit, 1, Integer.MAX_VALUE);
-    return new PartitionListing<>(placement.partitions(), limit, condition, reader)
-        .readPages(0, FIRST_PAGE_TOKEN);
+    return new PartitionListing<>(router, limit, condition, reader).readPages();
   }
 
-  private CompletableFuture<List<T>> readPages(int partitionIndex, byte[] pageToken) {
-    if (partitionIndex == partitions.size() || entries.size() >= limit) {
+  private CompletableFuture<List<T>> readPages() {
+    PendingPage pending = pendingPages.poll();
+    if (pending == null || entries.size() >= limit) {
       return CompletableFuture.completedFuture(List.copyOf(entries));
     }
 
     return reader
-        .readPage(partitions.get(partitionIndex).id(), pageToken)
+        .readPage(pending.partition(), pending.pageToken())
         .thenCompose(
             page -> {
               for (T entry : page.entries()) {
@@ -57,9 +59,13 @@ final class PartitionListing<T> {
                 }
                 entries.add(entry);
               }
-              return readPages(
-                  page.nextPageToken().length == 0 ? partitionIndex + 1 : partitionIndex,
-                  page.nextPageToken());
+              splits
+                  .takeNewChildren(pending.partition())
+                  .forEach(child -> pendingPages.add(new PendingPage(child, pending.pageToken())));
+              if (page.nextPageToken().length > 0) {
+                pendingPages.addFirst(new PendingPage(pending.partition(), page.nextPageToken()));
+              }
+              return readPages();
             });
   }
 }

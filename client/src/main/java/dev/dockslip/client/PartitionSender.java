@@ -123,8 +123,21 @@ final class PartitionSender implements Route.Observer {
     }
   }
 
-  ProducerBuffer.PartitionQueue getQueue() {
-    return queue;
+  /** Starts to take the inputs of the partition's keys. */
+  void start() {
+    buffer.addQueue(route.getFirstHash(), queue, /* sentBytes= */ 0);
+    route.addObserver(this);
+  }
+
+  /** Like {@link #start}, with the inputs that {@code parent} has for those keys. */
+  void startAfterSplit(PartitionSender parent) {
+    state = parent.state == State.OPEN ? State.OPEN : State.UNOPENED;
+    hasAcceptedBatch = parent.hasAcceptedBatch;
+    lastSendTimeNanos = parent.lastSendTimeNanos;
+    pipeliningTimeNanos = parent.pipeliningTimeNanos;
+    buffer.addQueue(
+        route.getFirstHash(), queue, parent.ledger.moveInputs(route.getFirstHash(), ledger));
+    route.addObserver(this);
   }
 
   /** Returns the highest position up to which every input has its outcome. */

@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Input;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,11 @@ final class PendingInput {
 
   Input getInput() {
     return input;
+  }
+
+  /** Returns the {@link Placement#hashKey} of its key. */
+  long getKeyHash() {
+    return Placement.hashKey(input.key());
   }
 
   long getPosition() {

@@ -283,7 +283,7 @@ public final class Producer implements AutoCloseable {
   private @Nullable CompletableFuture<Outcome> appendInput(
       Submission submission, boolean blocking) {
     router.checkKeyType(submission.keyType());
-    return buffer.appendInput(
-        session.getQueue(router.findPartition(submission.key())), submission, blocking);
+    Limits.checkKey("key", submission.key());
+    return buffer.appendInput(submission, blocking);
   }
 }

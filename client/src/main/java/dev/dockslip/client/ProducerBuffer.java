@@ -1,11 +1,17 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -44,7 +50,8 @@ final class ProducerBuffer {
   private final ClientLoop loop;
   private final long inheritedPosition;
   private final long sharedBytes;
-  private final long reservedBytesPerPartition;
+  private final long reservedBytes;
+  private final NavigableMap<Long, PartitionQueue> queuesByFirstHash = new TreeMap<>();
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition spaceReleased = lock.newCondition();
   private long usedBytes;
@@ -53,24 +60,52 @@ final class ProducerBuffer {
   private @Nullable DockslipException refusal;
   private volatile boolean hasSourcePositions;
 
-  ProducerBuffer(
-      ClientLoop loop, ProducerSettings settings, ProducerIdentity identity, int partitionCount) {
+  ProducerBuffer(ClientLoop loop, ProducerSettings settings, ProducerIdentity identity) {
     this.loop = loop;
     inheritedPosition = identity.getHighestPosition();
-    long reservedBytes = settings.maxBufferedBytes() / 4;
+    reservedBytes = settings.maxBufferedBytes() / 4;
     sharedBytes = settings.maxBufferedBytes() - reservedBytes;
-    reservedBytesPerPartition = reservedBytes / partitionCount;
+  }
+
+  /**
+   * Makes {@code queue} take the inputs from {@code firstHash} on, including those that another
+   * queue has already.
+   *
+   * @param sentBytes the cost of the inputs that move with them, and have left that queue
+   */
+  void addQueue(long firstHash, PartitionQueue queue, long sentBytes) {
+    lock.lock();
+    try {
+      Map.Entry<Long, PartitionQueue> previous = queuesByFirstHash.floorEntry(firstHash);
+      queuesByFirstHash.put(firstHash, queue);
+      if (previous != null) {
+        PartitionQueue parent = previous.getValue();
+        for (int count = parent.inputs.size(); count > 0; count--) {
+          PendingInput input = parent.inputs.remove();
+          (input.getKeyHash() >= firstHash ? queue : parent).inputs.add(input);
+        }
+        queue.queuedBytes = queue.inputs.stream().mapToLong(PendingInput::getCost).sum();
+        queue.usedBytes = queue.queuedBytes + sentBytes;
+        parent.queuedBytes -= queue.queuedBytes;
+        parent.usedBytes -= queue.usedBytes;
+      }
+      spaceReleased.signalAll();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Returns the input's future, or null if there is no room and {@code blocking} is false. */
-  @Nullable CompletableFuture<Outcome> appendInput(
-      PartitionQueue queue, Submission submission, boolean blocking) {
+  @Nullable CompletableFuture<Outcome> appendInput(Submission submission, boolean blocking) {
+    long keyHash = Placement.hashKey(submission.key());
+    PartitionQueue queue;
     int cost =
         PendingInput.getCost(submission.key(), submission.payload(), submission.traceContext());
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     boolean wakeUp;
     lock.lock();
     try {
+      queue = findQueue(keyHash);
       while (refusal == null && !hasCapacity(queue, cost)) {
         if (blockedSinceNanos == null) {
           blockedSinceNanos = loop.getNanoTime();
@@ -80,6 +115,7 @@ final class ProducerBuffer {
         }
         loop.checkMayBlock();
         spaceReleased.await();
+        queue = findQueue(keyHash);
       }
       if (refusal != null) {
         throw new DockslipException(refusal);
@@ -239,10 +275,14 @@ final class ProducerBuffer {
     }
   }
 
+  private PartitionQueue findQueue(long keyHash) {
+    return requireNonNull(queuesByFirstHash.floorEntry(keyHash)).getValue();
+  }
+
   /** A partition without inputs may always have one, so that a large input cannot starve. */
   private boolean hasCapacity(PartitionQueue queue, int cost) {
     return usedBytes + cost <= sharedBytes
-        || queue.usedBytes + cost <= reservedBytesPerPartition
+        || queue.usedBytes + cost <= reservedBytes / queuesByFirstHash.size()
         || queue.usedBytes == 0;
   }
 

@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response.ProducerState;
@@ -40,6 +42,13 @@ record ProducerIdentity(
   /** Returns {@link Request.Produce#instanceId}. */
   long getBatchInstanceId() {
     return anonymous ? 0 : instanceId;
+  }
+
+  /** Records that a split has given {@code child} what earlier instances left on {@code parent}. */
+  void inheritState(int parent, int child) {
+    if (!anonymous) {
+      partitionStates.put(child, requireNonNull(partitionStates.get(parent)));
+    }
   }
 
   Request.OpenProducer createOpenRequest(int partition) {

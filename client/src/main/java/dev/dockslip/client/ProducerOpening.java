@@ -4,10 +4,12 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Establishes a producer's epoch and positions, and creates the {@link Producer}. */
 final class ProducerOpening {
@@ -20,7 +22,8 @@ final class ProducerOpening {
   private final ProducerSettings settings;
   private final CompletableFuture<Producer> result;
   private final long instanceId;
-  private final Map<Integer, Response.ProducerState> partitionStates = new HashMap<>();
+  private final Map<Integer, Response.ProducerState> partitionStates = new ConcurrentHashMap<>();
+  private final Set<Integer> openedPartitions = new HashSet<>();
   private final List<PartitionCall<?>> calls = new ArrayList<>();
 
   ProducerOpening(Router router, ProducerSettings settings, CompletableFuture<Producer> result) {
@@ -38,10 +41,11 @@ final class ProducerOpening {
       createProducer("anonymous-" + router.getLoop().createUniqueName(), ANONYMOUS_EPOCH);
       return;
     }
-    openPartition(router.findPartition(name), name, ALLOCATE_EPOCH);
+    openPartition(router.findNamePartition(name), name, ALLOCATE_EPOCH);
   }
 
   private void openPartition(int partition, String name, long epoch) {
+    openedPartitions.add(partition);
     openConditionally(
         new Request.OpenNamedProducer(
             partition,
@@ -89,9 +93,10 @@ final class ProducerOpening {
     partitionStates.put(partition, state);
     if (partitionStates.size() == router.getRoutes().size()) {
       createProducer(name, state.epoch());
-    } else if (partitionStates.size() == 1) {
+    } else {
+      // A split may have added a partition since the first answer.
       for (Route route : router.getRoutes()) {
-        if (route.getPartition() != partition) {
+        if (!openedPartitions.contains(route.getPartition())) {
           openPartition(route.getPartition(), name, state.epoch());
         }
       }
@@ -107,8 +112,7 @@ final class ProducerOpening {
             instanceId,
             ProducerIdentity.computeResumePosition(partitionStates),
             partitionStates);
-    var buffer =
-        new ProducerBuffer(router.getLoop(), settings, identity, router.getRoutes().size());
+    var buffer = new ProducerBuffer(router.getLoop(), settings, identity);
     var session = new ProducerSession(router, settings, identity, buffer);
     session.start();
     result.complete(new Producer(router, buffer, session));

@@ -66,7 +66,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     for (Route route : router.getRoutes()) {
       PartitionSender sender = new PartitionSender(router, route, this, buffer);
       senders.put(route.getPartition(), sender);
-      route.addObserver(sender);
+      sender.start();
     }
     router.getLoop().addActivity(this);
     router.addObserver(this);
@@ -78,11 +78,6 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   ProducerIdentity getIdentity() {
     return identity;
-  }
-
-  /** Thread-safe. */
-  ProducerBuffer.PartitionQueue getQueue(int partition) {
-    return requireNonNull(senders.get(partition)).getQueue();
   }
 
   CompletableFuture<Void> getTermination() {
@@ -258,6 +253,14 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   }
 
   @Override
+  public void onSplit(Route parent, Route child) {
+    identity.inheritState(parent.getPartition(), child.getPartition());
+    PartitionSender sender = new PartitionSender(router, child, this, buffer);
+    sender.startAfterSplit(requireNonNull(senders.get(parent.getPartition())));
+    senders.put(child.getPartition(), sender);
+  }
+
+  @Override
   public void onTick(long nowNanos) {
 
     for (PartitionSender sender : senders.values()) {
@@ -363,8 +366,8 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     long position = settledPosition;
     List<Integer> partitions =
         toAllPartitions
-            ? List.copyOf(senders.keySet())
-            : List.of(router.findPartition(identity.name()));
+            ? router.getRoutes().stream().map(Route::getPartition).toList()
+            : List.of(router.findNamePartition(identity.name()));
     Map<Integer, PartitionCall<?>> pendingCalls = new LinkedHashMap<>();
     for (int partition : partitions) {
       var call =
@@ -374,7 +377,11 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
               Response.Produced.class,
               produced -> {
                 pendingCalls.remove(partition);
-                if (pendingCalls.isEmpty()) {
+                if (pendingCalls.isEmpty()
+                    && toAllPartitions
+                    && router.getRoutes().size() > partitions.size()) {
+                  sendSettledPosition(toAllPartitions, timeout, onSuccess, onFailure);
+                } else if (pendingCalls.isEmpty()) {
                   storedPosition = Math.max(storedPosition, position);
                   onSuccess.run();
                 }

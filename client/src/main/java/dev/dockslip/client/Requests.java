@@ -19,4 +19,28 @@ final class Requests {
       throw new IllegalArgumentException("an argument of " + request + " is null", exception);
     }
   }
+
+  /** Returns a read that does not wait for emits, so that its caller learns of a split at once. */
+  static Request.ToPartition withoutWait(Request.ToPartition request) {
+    if (request instanceof Request.Fetch fetch) {
+      return new Request.Fetch(
+          fetch.partition(),
+          fetch.output(),
+          fetch.subscription(),
+          fetch.epoch(),
+          fetch.afterSequence(),
+          fetch.historyId(),
+          fetch.maxBytes(),
+          /* maxWaitMillis= */ 0);
+    }
+    if (request instanceof Request.PeekEmits peek) {
+      return new Request.PeekEmits(
+          peek.partition(),
+          peek.output(),
+          peek.afterSequence(),
+          peek.historyId(),
+          /* maxWaitMillis= */ 0);
+    }
+    return request;
+  }
 }

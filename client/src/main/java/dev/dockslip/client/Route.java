@@ -38,6 +38,7 @@ final class Route {
   private final Set<Observer> observers = new LinkedHashSet<>();
   private Placement.Partition partition;
   private long term;
+  private int splitCount;
   private int leaderlessPollCount;
   private int windowInputCount = SendWindow.INITIAL_INPUT_COUNT;
   private int leaderId = NO_LEADER;
@@ -62,6 +63,19 @@ final class Route {
 
   void setPartition(Placement.Partition newPartition) {
     partition = newPartition;
+  }
+
+  long getFirstHash() {
+    return partition.firstHash();
+  }
+
+  /** Returns how many splits of the partition the client has followed. */
+  int getSplitCount() {
+    return splitCount;
+  }
+
+  void recordSplit() {
+    splitCount++;
   }
 
   /** Returns the latest {@link SendWindow} of any producer, with which a new one starts. */
@@ -167,7 +181,8 @@ final class Route {
     }
   }
 
-  private void reset() {
+  /** Abandons the unanswered requests, and has their senders repeat them. */
+  void reset() {
     if (leaderLink != null) {
       leaderLink.abandonRequests(partition.id());
     }
@@ -181,8 +196,7 @@ final class Route {
   }
 
   private List<NodeLink> getReplicaLinks() {
-    return partition.replicas().stream()
-        .map(nodeId -> requireNonNull(linksByNodeId.get(nodeId)))
-        .toList();
+    // A child may be from an older placement than the members.
+    return partition.replicas().stream().map(linksByNodeId::get).filter(Objects::nonNull).toList();
   }
 }

@@ -8,8 +8,12 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +41,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     void onNotification(Response notification);
 
     default void onLinkReady(NodeLink link) {}
+
+    /**
+     * A split has moved the keys from {@code child}'s first hash on. No answer that {@code parent}
+     * has given so far follows the cutover, and both routes are reset afterwards.
+     */
+    default void onSplit(Route parent, Route child) {}
 
     /** Returns whether the observer waits for notifications from any node. */
     default boolean needsAllLinks() {
@@ -71,10 +81,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     placement = metadata.placement();
     keyTypes.addAll(metadata.keyTypes());
 
-    for (Placement.Partition partition : placement.partitions()) {
-      routesByPartition.put(partition.id(), new Route(partition, linksByNodeId));
-    }
-    inputReporter = new InputReporter(loop, routesByPartition.values());
+    updateRoutes();
+    inputReporter = new InputReporter(loop, routesByPartition.values(), this::getPlacement);
   }
 
   void start() {
@@ -98,9 +106,17 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     return placement;
   }
 
-  /** Returns the routes in the placement's order. */
+  /**
+   * Returns the routes to the founding partitions in the placement's order, and then the others by
+   * id.
+   */
   Collection<Route> getRoutes() {
     return routesByPartition.values();
+  }
+
+  /** Returns the ids of all partitions, in the placement's order. Thread-safe. */
+  List<Integer> listPartitions() {
+    return placement.partitions().stream().map(Placement.Partition::id).toList();
   }
 
   Route getRoute(int partition) {
@@ -141,6 +157,14 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   int findPartition(String key) {
     Limits.checkKey("key", key);
     return placement.findPartition(key).id();
+  }
+
+  /**
+   * Returns the id of the partition that coordinates a producer's or subscription's {@code name}.
+   */
+  int findNamePartition(String name) {
+    Limits.checkKey("key", name);
+    return placement.findFoundingPartition(name).id();
   }
 
   /** Throws {@link IllegalArgumentException} if there is no {@code partition}. Thread-safe. */
@@ -192,10 +216,20 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     if (!clusterId.equals(placement.clusterId())) {
       return "belongs to cluster " + clusterId + " instead of " + placement.clusterId();
     }
-    int partitionCount = metadata.placement().partitions().size();
-    if (partitionCount != routesByPartition.size()) {
+    int partitionCount = metadata.placement().listFoundingPartitions().size();
+    int expectedCount = placement.listFoundingPartitions().size();
+    if (partitionCount != expectedCount) {
       return "has %d partitions instead of %d, so the cluster was founded again; connect a new client"
-          .formatted(partitionCount, routesByPartition.size());
+          .formatted(partitionCount, expectedCount);
+    }
+    if (metadata.placement().timelineId() > placement.timelineId()) {
+      for (Placement.Partition own : placement.partitions()) {
+        Placement.Partition offered = metadata.placement().findPartitionById(own.id());
+        if (offered == null || offered.firstHash() != own.firstHash()) {
+          return "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
+              .formatted(own.id());
+        }
+      }
     }
     return link.equals(linksByNodeId.get(metadata.nodeId()))
         ? null
@@ -210,6 +244,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     } else if (metadata.placement().version() == placement.version()) {
       metadata.placement().members().forEach(this::tryReportedAddress);
     }
+    // A node knows of the splits of its own leaders before any version has them.
+    if (metadata.placement().timelineId() == placement.timelineId()
+        && metadata.placement().partitions().stream()
+            .anyMatch(partition -> !routesByPartition.containsKey(partition.id()))) {
+      adoptPlacement(placement.mergeSplitsOf(metadata.placement()));
+    }
     if (link.isReady()) {
       placementReports.addReport(link, metadata, placement);
     }
@@ -218,7 +258,10 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
       observers.forEach(observer -> observer.onLinkReady(link));
     }
     for (Response.Leader leader : metadata.leaders()) {
-      getRoute(leader.partition()).updateLeader(leader);
+      Route route = routesByPartition.get(leader.partition());
+      if (route != null) {
+        route.updateLeader(leader);
+      }
     }
     getRoutes().forEach(Route::updateLink);
   }
@@ -226,7 +269,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   @Override
   public void onNotification(NodeLink link, Response notification) {
     if (notification instanceof Response.Leader leader) {
-      getRoute(leader.partition()).handleNotification(link, leader);
+      // The child of a split has a leader before it has keys.
+      Route route = routesByPartition.get(leader.partition());
+      if (route != null) {
+        route.handleNotification(link, leader);
+      }
     } else if (notification instanceof Response.InputQuery query) {
       inputReporter.answerQuery(query);
     } else if (notification instanceof Response.PlacementChanged change) {
@@ -268,10 +315,39 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   }
 
   private void adoptPlacement(Placement newPlacement) {
-    placement = newPlacement;
+    placement = newPlacement.mergeSplitsOf(placement);
     placementReports.clearReports();
     updateLinks();
-    placement.partitions().forEach(partition -> getRoute(partition.id()).setPartition(partition));
+    Set<Route> changedRoutes = new LinkedHashSet<>();
+    for (Route child : updateRoutes()) {
+      Route parent =
+          getRoute(requireNonNull(placement.getGroup(child.getPartition()).origin()).parentId());
+      parent.recordSplit();
+      inputReporter.onSplit(parent, child);
+      observers.forEach(observer -> observer.onSplit(parent, child));
+      Collections.addAll(changedRoutes, parent, child);
+    }
+    changedRoutes.forEach(Route::reset);
+  }
+
+  /**
+   * Makes the routes follow the placement, and returns the new ones. A parent precedes its child.
+   */
+  private List<Route> updateRoutes() {
+    List<Placement.Partition> partitions = new ArrayList<>(placement.partitions());
+    partitions.sort(
+        Comparator.comparingInt(partition -> partition.origin() == null ? 0 : partition.id()));
+    List<Route> addedRoutes = new ArrayList<>();
+    for (Placement.Partition partition : partitions) {
+      Route route = routesByPartition.remove(partition.id());
+      if (route == null) {
+        route = new Route(partition, linksByNodeId);
+        addedRoutes.add(route);
+      }
+      route.setPartition(partition);
+      routesByPartition.put(partition.id(), route);
+    }
+    return addedRoutes;
   }
 
   private void replaceObsoletePlacement() {

@@ -42,6 +42,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private String memberName = "";
   private @Nullable PartitionCall<?> joinCall;
   private long heartbeatTimeNanos;
+  private int partitionCount;
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -114,7 +115,8 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   @Override
   public void onTick(long nowNanos) {
     List.copyOf(readers.values()).forEach(reader -> reader.onTick(nowNanos));
-    if (joinCall == null && nowNanos - heartbeatTimeNanos >= 0) {
+    if (joinCall == null
+        && (nowNanos - heartbeatTimeNanos >= 0 || router.getRoutes().size() != partitionCount)) {
       sendHeartbeat();
     }
   }
@@ -133,6 +135,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   }
 
   private void sendHeartbeat() {
+    partitionCount = router.getRoutes().size();
     heartbeatTimeNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
     List<PartitionReader> listedReaders = List.copyOf(readers.values());
     joinCall =
@@ -206,7 +209,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private Request.JoinSubscription createJoinRequest(Duration timeout) {
     String subscription = delivery.getSubscription();
     return new Request.JoinSubscription(
-        router.findPartition(subscription),
+        router.findNamePartition(subscription),
         delivery.getOutputName(),
         subscription,
         memberName,

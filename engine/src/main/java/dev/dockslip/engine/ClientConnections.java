@@ -6,6 +6,7 @@ import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -100,6 +101,8 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
             controlPlane.setMemberState(command, caller::respond);
+        case Request.SplitPartition command ->
+            controlPlane.splitPartition(command, caller::respond);
         case Request.Recover command -> recovery.handleRequest(command, caller::respond);
         case Request.SkipArchiveCheck _ -> caller.respond(recovery.skipArchiveCheck());
         case Request.GetServices _ ->
@@ -140,6 +143,13 @@ final class ClientConnections implements ConnectionListener {
     }
   }
 
+  /** Tells all clients of the splits that have finished since {@code previous}, if any. */
+  void announceSplits(Placement previous) {
+    if (countOwners(partitions.getPlacement()) != countOwners(previous)) {
+      notifyClients(getMetadata());
+    }
+  }
+
   void notifyClients(Response notification) {
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, notification));
     sessions.values().forEach(session -> session.sendFrame(frame));
@@ -147,6 +157,10 @@ final class ClientConnections implements ConnectionListener {
 
   void close() {
     List.copyOf(sessions.keySet()).forEach(Connection::close);
+  }
+
+  private static long countOwners(Placement placement) {
+    return placement.partitions().stream().filter(partition -> !partition.isPending()).count();
   }
 
   private static void refuseConnection(Connection connection, ErrorCode code, String reason) {
@@ -158,7 +172,7 @@ final class ClientConnections implements ConnectionListener {
   private Response.Metadata getMetadata() {
     return new Response.Metadata(
         nodeId,
-        partitions.getPlacement(),
+        partitions.getPlacement().withoutPendingPartitions(),
         partitions.listLeaders(),
         List.copyOf(application.keyTypes().keySet()),
         List.copyOf(application.outputs().keySet()));

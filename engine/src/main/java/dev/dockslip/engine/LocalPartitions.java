@@ -35,9 +35,22 @@ final class LocalPartitions {
 
   /** Adopts {@code newPlacement}, and forgets the partitions that have left this node. */
   void setPlacement(Placement newPlacement) {
-    placement = newPlacement;
+    placement = newPlacement.finishSplitsOf(placement);
     shareCount = countShares(newPlacement, nodeId);
-    partitions.keySet().removeIf(id -> !newPlacement.getGroup(id).replicas().contains(nodeId));
+    partitions
+        .keySet()
+        .removeIf(
+            id -> {
+              Placement.Partition partition = newPlacement.findPartitionById(id);
+              return partition == null || !partition.replicas().contains(nodeId);
+            });
+  }
+
+  /**
+   * Anticipates the control group: a local leader has seen that {@code childIds} own their ranges.
+   */
+  void finishSplits(List<Integer> childIds) {
+    placement = placement.finishSplits(childIds);
   }
 
   void addPartition(int id, Partition partition) {
@@ -57,10 +70,13 @@ final class LocalPartitions {
     if (partition != null) {
       partition.handleRequest(caller, request, byteCount);
     } else {
-      ErrorCode code =
-          placement.findPartitionById(request.partition()) == null
-              ? ErrorCode.INVALID_REQUEST
-              : ErrorCode.NOT_LEADER;
+      // An id above all known ones may be that of a child whose split this node has not seen yet.
+      boolean mayExist =
+          placement.findPartitionById(request.partition()) != null
+              || (request.partition() < Placement.CONTROL_GROUP_ID
+                  && placement.partitions().stream()
+                      .allMatch(known -> known.id() < request.partition()));
+      ErrorCode code = mayExist ? ErrorCode.NOT_LEADER : ErrorCode.INVALID_REQUEST;
       caller.respond(
           new Response.Failure(
               code, "node " + nodeId + " has no replica of partition " + request.partition()));
@@ -93,7 +109,10 @@ final class LocalPartitions {
   }
 
   List<Response.Leader> listLeaders() {
-    return partitions.values().stream().map(Partition::getLeader).toList();
+    return partitions.entrySet().stream()
+        .filter(entry -> !placement.getGroup(entry.getKey()).isPending())
+        .map(entry -> entry.getValue().getLeader())
+        .toList();
   }
 
   Response.GroupStatus createGroupStatus(GroupProgress progress) {
@@ -109,7 +128,8 @@ final class LocalPartitions {
         load.runsPerSecond(),
         load.commitLatencyMicros(),
         load.hotKeys(),
-        partition != null && partition.areCallsSuspended());
+        partition != null && partition.areCallsSuspended(),
+        placement.getGroup(progress.group()).isPending());
   }
 
   void close() {

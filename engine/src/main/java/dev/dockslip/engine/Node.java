@@ -279,7 +279,14 @@ public final class Node {
         archivedIntents::submitCall,
         metrics,
         replication::sendToNode,
-        clients::notifyClients);
+        clients::notifyClients,
+        this::finishSplits);
+  }
+
+  private void finishSplits(List<Integer> childIds) {
+    Placement previous = partitions.getPlacement();
+    partitions.finishSplits(childIds);
+    clients.announceSplits(previous);
   }
 
   private final class ReplicationListener implements HostListener {
@@ -301,7 +308,9 @@ public final class Node {
     @Override
     public void onPlacementChanged(Placement newPlacement) {
       controlPlane.onPlacementChanged(newPlacement);
+      Placement previous = partitions.getPlacement();
       partitions.setPlacement(newPlacement.withAddressesOf(configuredPlacement));
+      clients.announceSplits(previous);
       clients.notifyClients(new Response.PlacementChanged(newPlacement.version()));
     }
 

@@ -14,7 +14,7 @@ record NodePermitNetwork(LocalPartitions partitions, ReplicationHost replication
     implements PermitNetwork {
   @Override
   public List<Integer> listIssuerCandidates(String service) {
-    return partitions.getPlacement().findPartition(service).replicas();
+    return partitions.getPlacement().findFoundingPartition(service).replicas();
   }
 
   @Override
@@ -23,7 +23,7 @@ record NodePermitNetwork(LocalPartitions partitions, ReplicationHost replication
     Partition partition =
         current.partitions().isEmpty()
             ? null
-            : partitions.findPartition(current.findPartition(service).id());
+            : partitions.findPartition(current.findFoundingPartition(service).id());
     return partition == null ? 0 : partition.getLeaseTerm();
   }
 

@@ -15,6 +15,7 @@ import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.List;
 
@@ -43,6 +44,11 @@ record PeerMessages(
       replication.queryArchivePositions(positions -> sendProgress(peerId, query, positions));
     } else if (frame.message() instanceof Response.ArchiveProgress progress) {
       archivedIntents.handleProgress(progress, partitions.getPlacement(), eventLoop.getNanoTime());
+    } else if (frame.message() instanceof SplitMessage message) {
+      Partition target = partitions.findPartition(message.targetId());
+      if (target != null) {
+        target.handleSplitMessage(peerId, message);
+      }
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof RecoveryMessage message) {
@@ -83,7 +89,11 @@ record PeerMessages(
       int peerId, Response.ArchiveQuery query, List<Response.ArchivePosition> positions) {
     Response progress =
         new Response.ArchiveProgress(
-            query.instanceId(), query.round(), replication.getPlacement().timelineId(), positions);
+            query.instanceId(),
+            query.round(),
+            replication.getPlacement().timelineId(),
+            replication.getPlacement().partitions().size(),
+            positions);
     replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
   }
 }

@@ -8,6 +8,7 @@ import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
+import dev.dockslip.protocol.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,14 +72,19 @@ final class KafkaSink implements Connector {
       SinkSettings settings, DockslipClient client, Future<?> stopRequest) {
     ManualConsumer<byte[]> consumer =
         client.getManualConsumer(new Output<>(settings.output(), Codec.bytes()), settings.name());
-    ClusterRequests.retryRequest(
-        "create the subscription of sink " + settings.name(),
-        stopRequest,
-        () ->
-            CompletableFuture.allOf(
-                client.getPlacement().partitions().stream()
-                    .map(partition -> consumer.claimPartition(partition.id()))
-                    .toArray(CompletableFuture<?>[]::new)));
+    Placement placement;
+    // The child of a split lacks a subscription that its parent has got after the cutover.
+    do {
+      placement = client.getPlacement();
+      ClusterRequests.retryRequest(
+          "create the subscription of sink " + settings.name(),
+          stopRequest,
+          () ->
+              CompletableFuture.allOf(
+                  client.getPlacement().partitions().stream()
+                      .map(partition -> consumer.claimPartition(partition.id()))
+                      .toArray(CompletableFuture<?>[]::new)));
+    } while (client.getPlacement().partitions().size() > placement.partitions().size());
   }
 
   @Override

@@ -7,11 +7,14 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -47,6 +50,9 @@ public record Placement(
 
   /** The id of {@link #controlGroup}, which is above that of any partition. */
   public static final int CONTROL_GROUP_ID = 65_535;
+
+  /** The limit of a founding and of splits. */
+  public static final int MAX_PARTITION_COUNT = 4096;
 
   private static final int MIN_CONTROL_GROUP_SIZE = 3;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -194,6 +200,15 @@ public record Placement(
   }
 
   /**
+   * The split that has created a partition, its <em>child</em>.
+   *
+   * @param parentId the partition that gives the upper end of its hash range to the child
+   * @param recoveryId the cluster's latest when the split started. The child's terms start with it
+   * @param pending whether the parent may still own the range. Clients do not see such a child
+   */
+  public record Origin(int parentId, int recoveryId, boolean pending) {}
+
+  /**
    * The keys whose hash is at least {@code firstHash} and below that of the next partition.
    *
    * @param replicas the ids of the nodes that hold a replica, with the preferred leader first
@@ -202,6 +217,7 @@ public record Placement(
    * @param generation the number of moves that have been started
    * @param founders the voters before the first entry of the log
    * @param recoveries in order of their ids. Clients do not receive them
+   * @param origin null for a founding partition
    */
   public record Partition(
       int id,
@@ -211,8 +227,10 @@ public record Placement(
       List<Integer> leaving,
       int generation,
       List<Integer> founders,
-      List<Recovery> recoveries) {
-    /** Creates a partition that has never been recovered. */
+      List<Recovery> recoveries,
+      @Nullable Origin origin) {
+
+    /** Creates a founding partition that has never been recovered. */
     public Partition(
         int id,
         long firstHash,
@@ -221,7 +239,7 @@ public record Placement(
         List<Integer> leaving,
         int generation,
         List<Integer> founders) {
-      this(id, firstHash, replicas, joining, leaving, generation, founders, List.of());
+      this(id, firstHash, replicas, joining, leaving, generation, founders, List.of(), null);
     }
 
     /** Creates a partition that has never moved. */
@@ -251,26 +269,36 @@ public record Placement(
           all.stream().filter(nodeId -> !target.contains(nodeId)).toList(),
           generation + 1,
           founders,
-          recoveries);
+          recoveries,
+          origin);
     }
 
     /** Adds {@code nodeIds} as replicas, and starts a move that removes them again. */
     public Partition withLeavingReplicas(List<Integer> nodeIds) {
       List<Integer> all = Stream.concat(replicas.stream(), nodeIds.stream()).toList();
-      return new Partition(id, firstHash, all, joining, leaving, generation, founders, recoveries)
+      return new Partition(
+              id, firstHash, all, joining, leaving, generation, founders, recoveries, origin)
           .startMove(getTarget());
     }
 
     public Partition finishMove() {
       return new Partition(
-          id, firstHash, getTarget(), List.of(), List.of(), generation, founders, recoveries);
+          id,
+          firstHash,
+          getTarget(),
+          List.of(),
+          List.of(),
+          generation,
+          founders,
+          recoveries,
+          origin);
     }
 
     public Partition withPreferredLeader(int nodeId) {
       List<Integer> reordered =
           Stream.concat(Stream.of(nodeId), replicas.stream()).distinct().toList();
       return new Partition(
-          id, firstHash, reordered, joining, leaving, generation, founders, recoveries);
+          id, firstHash, reordered, joining, leaving, generation, founders, recoveries, origin);
     }
 
     /** Returns the highest id in {@link #recoveries}, or 0 if there is none. */
@@ -290,7 +318,28 @@ public record Placement(
 
     public Partition withRecoveries(List<Recovery> newRecoveries) {
       return new Partition(
-          id, firstHash, replicas, joining, leaving, generation, founders, newRecoveries);
+          id, firstHash, replicas, joining, leaving, generation, founders, newRecoveries, origin);
+    }
+
+    public Partition withOrigin(@Nullable Origin newOrigin) {
+      return new Partition(
+          id, firstHash, replicas, joining, leaving, generation, founders, recoveries, newOrigin);
+    }
+
+    /** See {@link Origin#pending}. */
+    public boolean isPending() {
+      return origin != null && origin.pending();
+    }
+
+    public boolean isChildOf(int parentId) {
+      return origin != null && origin.parentId() == parentId;
+    }
+
+    /** Returns this partition as the owner of its hash range. */
+    public Partition finishSplit() {
+      return origin == null
+          ? this
+          : withOrigin(new Origin(origin.parentId, origin.recoveryId, /* pending= */ false));
     }
   }
 
@@ -355,12 +404,38 @@ public record Placement(
         new Partition(CONTROL_GROUP_ID, 0, List.of()));
   }
 
-  /**
-   * Returns the partition of {@code key}, whatever its key type. The hash is XXH3-64 of the key's
-   * UTF-8 bytes, shifted right by one bit. Producer and subscription names are placed the same way.
-   */
+  /** Returns the hash of {@code key}: XXH3-64 of its UTF-8 bytes, shifted right by one bit. */
+  public static long hashKey(String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    return hashKey(bytes, 0, bytes.length);
+  }
+
+  /** Like {@link #hashKey(String)}, for a key that is encoded already. */
+  public static long hashKey(byte[] bytes, int offset, int length) {
+    return HASHER.hashBytesToLong(bytes, offset, length) >>> 1;
+  }
+
+  /** Returns the partition of {@code key}, whatever its key type. */
   public Partition findPartition(String key) {
-    long hash = HASHER.hashBytesToLong(key.getBytes(UTF_8)) >>> 1;
+    return findPartitionByHash(hashKey(key));
+  }
+
+  /**
+   * Returns the founding partition whose range held {@code name}. Producer, subscription and
+   * service names are placed like this, so that no split moves them.
+   */
+  public Partition findFoundingPartition(String name) {
+    return getFoundingAncestor(findPartition(name));
+  }
+
+  /** Returns the founding partition from which {@code partition} descends, or which it is. */
+  public Partition getFoundingAncestor(Partition partition) {
+    Origin origin = partition.origin();
+    return origin == null ? partition : getFoundingAncestor(getGroup(origin.parentId()));
+  }
+
+  /** Returns the partition that owns {@code hash}, which is never a pending one. */
+  public Partition findPartitionByHash(long hash) {
     int low = 0;
     int high = partitions.size() - 1;
     while (low < high) {
@@ -371,7 +446,81 @@ public record Placement(
         high = middle - 1;
       }
     }
+    while (partitions.get(low).isPending()) {
+      low--;
+    }
     return partitions.get(low);
+  }
+
+  /** Returns the highest hash that {@code partition} owns. */
+  public long getLastHash(Partition partition) {
+    return partitions.stream()
+        .filter(other -> !other.isPending() && other.firstHash() > partition.firstHash())
+        .mapToLong(other -> other.firstHash() - 1)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  public List<Partition> listFoundingPartitions() {
+    return partitions.stream().filter(partition -> partition.origin() == null).toList();
+  }
+
+  /** Returns the children of partition {@code parentId}, the oldest first. */
+  public List<Partition> listChildren(int parentId) {
+    return partitions.stream()
+        .filter(partition -> partition.isChildOf(parentId))
+        .sorted(Comparator.comparingInt(Partition::id))
+        .toList();
+  }
+
+  /** Returns this placement, in which the children with {@code ids} own their ranges. */
+  public Placement finishSplits(Collection<Integer> ids) {
+    return partitions.stream().anyMatch(child -> child.isPending() && ids.contains(child.id()))
+        ? mapGroups(group -> ids.contains(group.id()) ? group.finishSplit() : group)
+        : this;
+  }
+
+  /**
+   * Returns this placement without the pending state of the splits that {@code other} has finished.
+   */
+  public Placement finishSplitsOf(Placement other) {
+    return finishSplits(
+        partitions.stream()
+            .filter(Partition::isPending)
+            .filter(
+                child -> {
+                  Partition known = other.findPartitionById(child.id());
+                  return known != null
+                      && Objects.equals(known.origin(), child.finishSplit().origin());
+                })
+            .map(Partition::id)
+            .toList());
+  }
+
+  /** Like {@link #finishSplitsOf}, and adds the children that only {@code other} has. */
+  public Placement mergeSplitsOf(Placement other) {
+    List<Partition> missing =
+        other.partitions.stream()
+            .filter(child -> child.origin() != null && findPartitionById(child.id()) == null)
+            .toList();
+    return (missing.isEmpty() ? this : addPartitions(missing)).finishSplitsOf(other);
+  }
+
+  public Placement addPartitions(List<Partition> added) {
+    return withPartitions(
+        Stream.concat(partitions.stream(), added.stream())
+            .sorted(Comparator.comparingLong(Partition::firstHash))
+            .toList());
+  }
+
+  /** Returns the placement that clients see. */
+  public Placement withoutPendingPartitions() {
+    return withPartitions(partitions.stream().filter(partition -> !partition.isPending()).toList());
+  }
+
+  private Placement withPartitions(List<Partition> newPartitions) {
+    return new Placement(
+        clusterId, timelineId, version, formatVersion, members, newPartitions, controlGroup);
   }
 
   /** Returns the partition with {@code id}, or null if there is none. */

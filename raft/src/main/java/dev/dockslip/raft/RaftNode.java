@@ -375,6 +375,19 @@ public final class RaftNode {
     return isRecovering() ? Health.RECOVERING : context.getHealth();
   }
 
+  /**
+   * Returns the last committed index that every voter has durably, or 0 unless this replica leads.
+   */
+  public long getIndexOnAllVoters() {
+    return getMembership().voters().stream()
+        .mapToLong(
+            id ->
+                id == context.nodeId && isLeader()
+                    ? context.log.getDurableIndex()
+                    : getFollowerIndex(id))
+        .reduce(getCommitIndex(), Math::min);
+  }
+
   public long getCommitIndex() {
     return context.log.getCommitIndex();
   }

@@ -64,6 +64,11 @@ final class MemoryReplica implements Replica {
   }
 
   @Override
+  public long getIndexOnAllVoters() {
+    return committedEntries.size();
+  }
+
+  @Override
   public List<Integer> listVoters() {
     return List.of(VirtualNode.NODE_ID);
   }

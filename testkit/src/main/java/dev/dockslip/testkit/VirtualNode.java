@@ -158,6 +158,7 @@ final class VirtualNode {
                 callScheduler::submitCall,
                 metrics,
                 (_, frame) -> messageBatches.add(frame),
+                _ -> {},
                 _ -> {}));
     partition.onStoreOpened(new InMemoryStateStore().openPartition(PARTITION));
     partition.onElected(replica.getTerm());

@@ -1,7 +1,5 @@
 package dev.dockslip.archive.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.Timeline;
@@ -56,15 +54,17 @@ public record RestorePlan(
   }
 
   /**
-   * Returns the founding placement of the new timeline, on the replicas of {@code configured}.
+   * Returns the founding placement of the new timeline, on the replicas of {@code configured}. The
+   * children of splits take the replicas of its partitions in turn.
    *
-   * @throws ArchiveException if that has another number of partitions
+   * @throws ArchiveException if that has another number of founding partitions
    */
   public Placement createPlacement(Placement configured) throws ArchiveException {
-    if (configured.partitions().size() != partitions.size()) {
+    int foundingCount = source.partitions().size();
+    if (configured.partitions().size() != foundingCount) {
       throw new ArchiveException(
           "the archive has %d partitions and the configuration %d; set cluster.partitions = %d on every node"
-              .formatted(partitions.size(), configured.partitions().size(), partitions.size()));
+              .formatted(foundingCount, configured.partitions().size(), foundingCount));
     }
     List<Placement.Partition> groups = new ArrayList<>();
     for (Timeline.PartitionRange range : source.partitions()) {
@@ -74,6 +74,23 @@ public record RestorePlan(
               range.firstHash(),
               configured.partitions().get(groups.size()).replicas()));
     }
+    List<Placement.Partition> children = new ArrayList<>();
+    for (PartitionPlan parent : partitions) {
+      parent
+          .point()
+          .summary()
+          .getChildren()
+          .forEach(
+              (childId, child) ->
+                  children.add(
+                      new Placement.Partition(
+                              childId,
+                              child.firstHash(),
+                              groups.get(children.size() % foundingCount).replicas())
+                          .withOrigin(
+                              new Placement.Origin(
+                                  parent.partition(), /* recoveryId= */ 0, /* pending= */ false))));
+    }
     return new Placement(
             configured.clusterId(),
             timelineId,
@@ -82,6 +99,7 @@ public record RestorePlan(
             configured.members(),
             groups,
             configured.controlGroup())
+        .addPartitions(children)
         .mapGroups(group -> group.withRecovery(getRecoveryId()));
   }
 
@@ -115,8 +133,9 @@ public record RestorePlan(
   void verifyCut() throws ArchiveException {
     Map<Integer, PartitionSummary> summaries = new TreeMap<>();
     partitions.forEach(plan -> summaries.put(plan.partition(), plan.point().summary()));
+    CutRules rules = new CutRules(summaries);
     for (int partition : summaries.keySet()) {
-      String violation = CutRules.findViolation(partition, id -> requireNonNull(summaries.get(id)));
+      String violation = rules.findViolation(partition);
       if (violation != null) {
         throw new ArchiveException("the cut is not consistent: " + violation);
       }

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -208,27 +207,67 @@ public final class RestorePlanner {
 
   private Map<Integer, StreamCursor> findCut() throws IOException {
     Map<Integer, StreamCursor> cursors = new TreeMap<>();
-    for (Map.Entry<Integer, StreamEnd> entry : streamEnds.entrySet()) {
-      StreamEnd end = entry.getValue();
+    for (Timeline.PartitionRange partition : timeline.partitions()) {
       cursors.put(
-          entry.getKey(),
-          target.time() == null
-              ? StreamCursor.openAtEnd(entry.getKey(), end.stream(), end.range())
-              : StreamCursor.openAtTime(entry.getKey(), end.stream(), end.range(), target.time()));
+          partition.id(),
+          openCursor(partition.id(), requireNonNull(streamEnds.get(partition.id()))));
     }
-    IntFunction<PartitionSummary> summaries =
-        id -> requireNonNull(cursors.get(id)).getPoint().summary();
+    for (Timeline.PartitionRange partition : timeline.partitions()) {
+      openChildren(partition.id(), cursors);
+    }
+    Map<Integer, PartitionSummary> summaries = new TreeMap<>();
     for (boolean hasMoved = true; hasMoved; ) {
       hasMoved = false;
-      for (Map.Entry<Integer, StreamCursor> cursor : cursors.entrySet()) {
-        for (String violation;
-            (violation = CutRules.findViolation(cursor.getKey(), summaries)) != null; ) {
-          cursor.getValue().moveBack(violation);
+      summaries.clear();
+      timeline
+          .partitions()
+          .forEach(partition -> collectSummaries(partition.id(), cursors, summaries));
+      CutRules rules = new CutRules(summaries);
+      for (int partition : List.copyOf(summaries.keySet())) {
+        StreamCursor cursor = requireNonNull(cursors.get(partition));
+        for (String violation; (violation = rules.findViolation(partition)) != null; ) {
+          cursor.moveBack(violation);
+          summaries.put(partition, cursor.getPoint().summary());
           hasMoved = true;
         }
       }
     }
+    cursors.keySet().retainAll(summaries.keySet());
     return cursors;
+  }
+
+  /** A child without a backup has no cursor, so its parent moves back before the cutover. */
+  private void openChildren(int parentId, Map<Integer, StreamCursor> cursors) throws IOException {
+    for (int childId :
+        requireNonNull(cursors.get(parentId)).getPoint().summary().getChildren().keySet()) {
+      StreamEnd end = findStreamEnd(timeline.id(), childId);
+      if (end != null) {
+        streamEnds.put(childId, end);
+        cursors.put(childId, openCursor(childId, end));
+        openChildren(childId, cursors);
+      }
+    }
+  }
+
+  private StreamCursor openCursor(int partition, StreamEnd end) throws IOException {
+    return target.time() == null
+        ? StreamCursor.openAtEnd(partition, end.stream(), end.range())
+        : StreamCursor.openAtTime(partition, end.stream(), end.range(), target.time());
+  }
+
+  /** Adds the state of {@code partition}, and of the descendants to which it has cut over. */
+  private static void collectSummaries(
+      int partition, Map<Integer, StreamCursor> cursors, Map<Integer, PartitionSummary> summaries) {
+    StreamCursor cursor = cursors.get(partition);
+    if (cursor != null) {
+      summaries.put(partition, cursor.getPoint().summary());
+      cursor
+          .getPoint()
+          .summary()
+          .getChildren()
+          .keySet()
+          .forEach(childId -> collectSummaries(childId, cursors, summaries));
+    }
   }
 
   /** The id exceeds every one in both archives, even if this machine's clock is behind. */

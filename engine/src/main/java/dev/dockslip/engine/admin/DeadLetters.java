@@ -35,7 +35,7 @@ public final class DeadLetters {
 
   public void add(KeyId keyId, Invocation invocation, String error) {
     EmitStream output = streams.getOutput(Output.DEAD_LETTERS.name());
-    int version = (int) output.getLastSequence() & Integer.MAX_VALUE;
+    int version = (int) getLastSequence() & Integer.MAX_VALUE;
     journal.putBacklog(
         createKey(keyId, invocation.id()),
         invocation.withFailureCount(version).writeRowTo(new ByteWriter().writeString(error)),
@@ -110,8 +110,10 @@ public final class DeadLetters {
     return PurgeCursor.create(getLastSequence(), /* state= */ 0);
   }
 
+  /** The versions of a split's child continue from those of the letters that it has inherited. */
   private long getLastSequence() {
-    return streams.getOutput(Output.DEAD_LETTERS.name()).getLastSequence();
+    return journal.getHeader().inheritedLetterCount
+        + streams.getOutput(Output.DEAD_LETTERS.name()).getLastSequence();
   }
 
   /** A letter's version is the low 31 bits of the sequence that preceded its emit. */

@@ -102,7 +102,10 @@ public final class ArchiveBarrier {
 
   public void handleProgress(
       Response.ArchiveProgress response, Placement placement, long nowNanos) {
-    if (response.instanceId() != instanceId || response.timelineId() != timelineId) {
+    // A parent's cutover is in a cut only together with the batches that its child has imported.
+    if (response.instanceId() != instanceId
+        || response.timelineId() != timelineId
+        || response.partitionCount() > placement.partitions().size()) {
       return;
     }
     long previousRound = findArchivedRound(placement);

@@ -1,7 +1,5 @@
 package dev.dockslip.engine.archive;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
@@ -10,6 +8,8 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.output.StreamRow;
 import dev.dockslip.engine.output.Streams;
+import dev.dockslip.engine.split.Cutover;
+import dev.dockslip.engine.split.ImportProgress;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.raft.Entry;
@@ -25,22 +25,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The few values of a partition's rows that decide whether its state is consistent with that of
- * another: how far it has sent and received messages. It follows the log without any other row.
+ * another: how far it has sent and received messages, and how far its splits are. It follows the
+ * log without any other row.
  */
 public final class PartitionSummary {
   /**
    * The progress of an outbox.
    *
-   * @param acknowledgedSequence the target has reported the messages up to here as committed
+   * @param acknowledgedSequences by receiver, up to where it has reported the messages as committed
    */
-  public record SentMessages(long lastSequence, long acknowledgedSequence) {}
+  public record SentMessages(long lastSequence, Map<Integer, Long> acknowledgedSequences) {}
+
+  /** A child to which the partition has cut over. See {@link Cutover}. */
+  public record Child(
+      long firstHash, ImportProgress requiredProgress, Map<Long, Long> receivedSequences) {}
 
   private static final byte[] HEADER_KEY = PartitionHeader.getRowKey();
   private static final byte[] STREAM_PREFIX = Table.STREAM.getPrefix();
   private static final byte[] PRODUCER_PREFIX = Table.PRODUCER.getPrefix();
+  private static final List<byte[]> PREFIXES =
+      List.of(
+          STREAM_PREFIX,
+          PRODUCER_PREFIX,
+          Table.SPLIT_IMPORT.getPrefix(),
+          Table.SPLIT_CHILD.getPrefix());
 
   private final SortedMap<Long, SentMessages> sentMessages = new TreeMap<>();
   private final SortedMap<Long, Long> receivedSequences = new TreeMap<>();
+  private final SortedMap<Integer, Child> children = new TreeMap<>();
+  private ImportProgress importProgress = ImportProgress.NONE;
   private long timeMillis;
   private int recoveryId;
   private boolean areMessagesSuspended;
@@ -53,7 +66,7 @@ public final class PartitionSummary {
     if (header != null) {
       summary.applyRow(HEADER_KEY, header);
     }
-    for (byte[] prefix : List.of(STREAM_PREFIX, PRODUCER_PREFIX)) {
+    for (byte[] prefix : PREFIXES) {
       rows.scan(
           prefix,
           prefix,
@@ -72,12 +85,20 @@ public final class PartitionSummary {
     summary.areMessagesSuspended = reader.readBoolean();
     summary.areArchivedCallsSuspended = reader.readBoolean();
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
-      summary.sentMessages.put(
-          reader.readVarint(), new SentMessages(reader.readVarint(), reader.readVarint()));
+      long id = reader.readVarint();
+      SentMessages sent = new SentMessages(reader.readVarint(), new TreeMap<>());
+      for (int receiverCount = reader.readVarintAsInt(); receiverCount > 0; receiverCount--) {
+        sent.acknowledgedSequences.put(reader.readVarintAsInt(), reader.readVarint());
+      }
+      summary.sentMessages.put(id, sent);
     }
+    summary.receivedSequences.putAll(readSequences(reader));
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
-      summary.receivedSequences.put(reader.readVarint(), reader.readVarint());
+      summary.children.put(
+          reader.readVarintAsInt(),
+          new Child(reader.readLong(), ImportProgress.readFrom(reader), readSequences(reader)));
     }
+    summary.importProgress = ImportProgress.readFrom(reader);
     return summary;
   }
 
@@ -89,13 +110,25 @@ public final class PartitionSummary {
         .writeBoolean(areArchivedCallsSuspended)
         .writeVarint(sentMessages.size());
     sentMessages.forEach(
-        (id, sent) ->
-            writer
-                .writeVarint(id)
-                .writeVarint(sent.lastSequence())
-                .writeVarint(sent.acknowledgedSequence()));
-    writer.writeVarint(receivedSequences.size());
-    receivedSequences.forEach((id, sequence) -> writer.writeVarint(id).writeVarint(sequence));
+        (id, sent) -> {
+          writer
+              .writeVarint(id)
+              .writeVarint(sent.lastSequence())
+              .writeVarint(sent.acknowledgedSequences().size());
+          sent.acknowledgedSequences()
+              .forEach(
+                  (receiverId, sequence) -> writer.writeVarint(receiverId).writeVarint(sequence));
+        });
+    writeSequences(receivedSequences, writer);
+    writer.writeVarint(children.size());
+    children.forEach(
+        (id, child) ->
+            writeSequences(
+                child.receivedSequences(),
+                child
+                    .requiredProgress()
+                    .writeTo(writer.writeVarint(id).writeLong(child.firstHash()))));
+    importProgress.writeTo(writer);
   }
 
   public PartitionSummary copy() {
@@ -106,6 +139,8 @@ public final class PartitionSummary {
     copy.areArchivedCallsSuspended = areArchivedCallsSuspended;
     copy.sentMessages.putAll(sentMessages);
     copy.receivedSequences.putAll(receivedSequences);
+    copy.children.putAll(children);
+    copy.importProgress = importProgress;
     return copy;
   }
 
@@ -115,11 +150,14 @@ public final class PartitionSummary {
       return;
     }
     for (EntryCursor cursor = EntryFormat.openCursor(entry.payload()); cursor.advance(); ) {
-      if (cursor.isWrite()
-          && (cursor.hasKeyPrefix(HEADER_KEY)
-              || cursor.hasKeyPrefix(STREAM_PREFIX)
-              || cursor.hasKeyPrefix(PRODUCER_PREFIX))) {
+      if (cursor.isWrite() && isSummarized(cursor)) {
         applyRow(cursor.copyKey(), cursor.copyValue());
+      } else if (!importProgress.isActive() && cursor.hasKeyPrefix(PRODUCER_PREFIX)) {
+        // A child deletes the rows of an abandoned copy.
+        String id = Table.readFields(cursor.copyKey()).readString();
+        if (ProducerRow.isOutbox(id)) {
+          receivedSequences.remove(Long.parseLong(ProducerRow.getName(id)));
+        }
       }
     }
   }
@@ -136,12 +174,22 @@ public final class PartitionSummary {
       String name = Table.readFields(key).readString();
       if (Streams.isOutbox(name)) {
         StreamRow row = StreamRow.decode(value);
-        sentMessages.put(
-            Streams.getOutboxId(name),
-            new SentMessages(
-                row.getLastSequence(),
-                requireNonNull(row.getCursors().get(Outbox.SUBSCRIBER)).sequence()));
+        long id = Streams.getOutboxId(name);
+        SentMessages sent = new SentMessages(row.getLastSequence(), new TreeMap<>());
+        row.getCursors()
+            .forEach(
+                (subscriber, cursor) ->
+                    sent.acknowledgedSequences.put(
+                        Outbox.getReceiverId(id, subscriber), cursor.sequence()));
+        sentMessages.put(id, sent);
       }
+    } else if (Table.SPLIT_IMPORT.hasRow(key)) {
+      importProgress = ImportProgress.readFrom(new ByteReader(value));
+    } else if (Table.SPLIT_CHILD.hasRow(key)) {
+      Cutover cutover = Cutover.decode(key, value);
+      children.put(
+          cutover.childId(),
+          new Child(cutover.firstHash(), cutover.requiredProgress(), cutover.receivedSequences()));
     } else if (Table.PRODUCER.hasRow(key)) {
       String id = Table.readFields(key).readString();
       if (ProducerRow.isOutbox(id)) {
@@ -180,6 +228,15 @@ public final class PartitionSummary {
     return Collections.unmodifiableMap(receivedSequences);
   }
 
+  /** Returns the children by id. */
+  public Map<Integer, Child> getChildren() {
+    return Collections.unmodifiableMap(children);
+  }
+
+  public ImportProgress getImportProgress() {
+    return importProgress;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof PartitionSummary summary
@@ -188,7 +245,9 @@ public final class PartitionSummary {
         && areMessagesSuspended == summary.areMessagesSuspended
         && areArchivedCallsSuspended == summary.areArchivedCallsSuspended
         && sentMessages.equals(summary.sentMessages)
-        && receivedSequences.equals(summary.receivedSequences);
+        && receivedSequences.equals(summary.receivedSequences)
+        && children.equals(summary.children)
+        && importProgress.equals(summary.importProgress);
   }
 
   @Override
@@ -199,12 +258,37 @@ public final class PartitionSummary {
         areMessagesSuspended,
         areArchivedCallsSuspended,
         sentMessages,
-        receivedSequences);
+        receivedSequences,
+        children,
+        importProgress);
   }
 
   @Override
   public String toString() {
-    return "time %d, recovery id %d, sent %s, received %s"
-        .formatted(timeMillis, recoveryId, sentMessages, receivedSequences);
+    return "time %d, recovery id %d, sent %s, received %s, children %s, import %s"
+        .formatted(
+            timeMillis, recoveryId, sentMessages, receivedSequences, children, importProgress);
+  }
+
+  private static Map<Long, Long> readSequences(ByteReader reader) {
+    Map<Long, Long> sequences = new TreeMap<>();
+    for (int count = reader.readVarintAsInt(); count > 0; count--) {
+      sequences.put(reader.readVarint(), reader.readVarint());
+    }
+    return sequences;
+  }
+
+  private static void writeSequences(Map<Long, Long> sequences, ByteWriter writer) {
+    writer.writeVarint(sequences.size());
+    sequences.forEach((id, sequence) -> writer.writeVarint(id).writeVarint(sequence));
+  }
+
+  private static boolean isSummarized(EntryCursor cursor) {
+    for (byte[] prefix : PREFIXES) {
+      if (cursor.hasKeyPrefix(prefix)) {
+        return true;
+      }
+    }
+    return cursor.hasKeyPrefix(HEADER_KEY);
   }
 }

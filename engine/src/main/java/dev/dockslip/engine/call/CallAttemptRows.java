@@ -172,7 +172,7 @@ final class CallAttemptRows {
         .toByteArray();
   }
 
-  private static byte[] createMarkerKey(long sequence) {
+  static byte[] createMarkerKey(long sequence) {
     return Table.CALL_MARKER.startKey().writeLong(sequence).toByteArray();
   }
 

@@ -29,6 +29,13 @@ public final class CallTable {
     return new ByteReader(rowKey, rowKey.length - Long.BYTES, Long.BYTES).readLong();
   }
 
+  /**
+   * Returns the key of the {@link Table#CALL_MARKER} row that the call at {@code rowKey} may have.
+   */
+  public static byte[] createMarkerKey(byte[] rowKey) {
+    return CallAttemptRows.createMarkerKey(getSequence(rowKey));
+  }
+
   /** Returns a key between the queue of {@code rowKey} and the next queue. */
   public static byte[] createQueueEndKey(byte[] rowKey) {
     return new ByteWriter()

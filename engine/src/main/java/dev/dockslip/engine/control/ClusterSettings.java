@@ -14,9 +14,15 @@ import java.util.List;
  *     that nodes which are added together are planned together
  * @param maxFormatVersion the newest format that the node reports and accepts; tests model other
  *     releases with it
+ * @param allowsSplits false in servers, until the open cases of journal/partition-split.md are
+ *     closed
  */
 public record ClusterSettings(
-    List<String> seeds, Duration deadNodeTimeout, Duration rebalanceDelay, int maxFormatVersion) {
+    List<String> seeds,
+    Duration deadNodeTimeout,
+    Duration rebalanceDelay,
+    int maxFormatVersion,
+    boolean allowsSplits) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(List.of(), Duration.ofMinutes(2), Duration.ofSeconds(15));
 
@@ -26,6 +32,6 @@ public record ClusterSettings(
   }
 
   public ClusterSettings(List<String> seeds, Duration deadNodeTimeout, Duration rebalanceDelay) {
-    this(seeds, deadNodeTimeout, rebalanceDelay, FormatVersions.MAX);
+    this(seeds, deadNodeTimeout, rebalanceDelay, FormatVersions.MAX, /* allowsSplits= */ true);
   }
 }

@@ -152,13 +152,23 @@ public final class ControlPlane {
   /** Runs an operator's command, or refuses it so that the client tries again. */
   public void setMemberState(Request.ChangeMemberState request, Consumer<Response> responder) {
     if (stateMachine == null || !stateMachine.setMemberState(request, responder)) {
-      responder.accept(
-          new Response.Failure(
-              ErrorCode.NOT_LEADER,
-              "node " + self.id() + " does not lead the control group, or is busy",
-              getControllerId(),
-              0));
+      responder.accept(createRedirect());
     }
+  }
+
+  /** Like {@link #setMemberState}, for a split. */
+  public void splitPartition(Request.SplitPartition request, Consumer<Response> responder) {
+    if (stateMachine == null || !stateMachine.splitPartition(request, responder)) {
+      responder.accept(createRedirect());
+    }
+  }
+
+  private Response createRedirect() {
+    return new Response.Failure(
+        ErrorCode.NOT_LEADER,
+        "node " + self.id() + " does not lead the control group, or is busy",
+        getControllerId(),
+        0);
   }
 
   private int getControllerId() {

@@ -118,6 +118,37 @@ final class ControlStateMachine implements ReplicaListener {
     return true;
   }
 
+  /** Like {@link #setMemberState}, for a split. */
+  boolean splitPartition(Request.SplitPartition request, Consumer<Response> responder) {
+    if (controller == null || commitAction != null) {
+      return false;
+    }
+    long firstHash = request.firstHash();
+    if (!settings.allowsSplits()) {
+      responder.accept(
+          new Response.Failure(
+              ErrorCode.INVALID_REQUEST, "this release does not split partitions"));
+    } else if (firstHash < 0) {
+      responder.accept(
+          new Response.Failure(
+              ErrorCode.INVALID_REQUEST, "firstHash " + firstHash + " is negative"));
+    } else if (getPlacement().partitions().stream()
+        .anyMatch(partition -> partition.firstHash() == firstHash)) {
+      responder.accept(Response.CommandResult.APPLIED);
+    } else {
+      Placement next;
+      try {
+        next = controller.startSplit(getPlacement(), firstHash);
+      } catch (IllegalStateException refusal) {
+        responder.accept(
+            new Response.Failure(ErrorCode.CONFLICT, String.valueOf(refusal.getMessage())));
+        return true;
+      }
+      proposePlacement(next, () -> responder.accept(Response.CommandResult.APPLIED));
+    }
+    return true;
+  }
+
   @Override
   public void onStoreOpened(PartitionStore newStore) {
     closeStore();
@@ -210,7 +241,12 @@ final class ControlStateMachine implements ReplicaListener {
         .filter(member -> !previousMembers.contains(member))
         .forEach(member -> nodeIds.add(member.id()));
     for (Placement.Partition group : next.listGroups()) {
-      if (!group.equals(previous.getGroup(group.id()))) {
+      if (group.origin() != null && previous.findPartitionById(group.id()) == null) {
+        // Any node may send messages to a child, and the parent's leader copies its rows.
+        next.members().stream()
+            .filter(member -> member.state() != Placement.MemberState.REMOVED)
+            .forEach(member -> nodeIds.add(member.id()));
+      } else if (!group.equals(previous.getGroup(group.id()))) {
         nodeIds.addAll(group.replicas());
         nodeIds.addAll(previous.getGroup(group.id()).replicas());
       }

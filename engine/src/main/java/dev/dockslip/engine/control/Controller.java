@@ -57,6 +57,7 @@ final class Controller {
   private long lastLatencySampleNanos;
   private long lastLeaderBalanceNanos;
   private List<Placement.Member> plannedMembers = List.of();
+  private int plannedPartitionCount;
   private long membersChangeNanos;
   private boolean isBalancePlanned;
   private long planExpiryNanos = Long.MAX_VALUE;
@@ -106,6 +107,12 @@ final class Controller {
     PlacementDraft draft = new PlacementDraft(placement);
     draft.putMember(member.withState(state, member.dead()));
     return draft.createPlacement();
+  }
+
+  /** See {@link SplitPlanner#startSplit}. */
+  Placement startSplit(Placement placement, long firstHash) {
+    long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * getReportIntervalNanos(placement);
+    return SplitPlanner.startSplit(placement, firstHash, reports, minTimeNanos);
   }
 
   /** Returns a version after which no command has set the state of {@code nodeId}. */
@@ -167,6 +174,9 @@ final class Controller {
     }
     if (!draft.hasChanges() && placement.timelineId() == Placement.FOUNDING_TIMELINE_ID) {
       recordRecoveries(placement, draft, minTimeNanos);
+    }
+    if (!draft.hasChanges()) {
+      SplitPlanner.finishSplits(placement, draft, reports, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       var avoidedNodes =
@@ -257,11 +267,13 @@ final class Controller {
     }
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
     if (hasMembershipChanged
+        || placement.partitions().size() != plannedPartitionCount
         || isBalanceDue != isBalancePlanned
         || nowNanos >= planExpiryNanos
         || !avoidedNodes.equals(plannedAvoidedNodes)) {
       plannedAvoidedNodes = avoidedNodes;
       isBalancePlanned = isBalanceDue;
+      plannedPartitionCount = placement.partitions().size();
       ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
       moves.setPlan(
           ReplicaPlanner.planMoves(

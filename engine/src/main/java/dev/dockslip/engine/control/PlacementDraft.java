@@ -1,6 +1,7 @@
 package dev.dockslip.engine.control;
 
 import dev.dockslip.protocol.Placement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ final class PlacementDraft {
   private final Placement base;
   private final Map<Integer, Placement.Member> changedMembers = new TreeMap<>();
   private final Map<Integer, Placement.Partition> changedGroups = new TreeMap<>();
+  private final List<Placement.Partition> addedPartitions = new ArrayList<>();
   private int formatVersion;
 
   PlacementDraft(Placement base) {
@@ -25,6 +27,10 @@ final class PlacementDraft {
     changedMembers.put(member.id(), member);
   }
 
+  void addPartition(Placement.Partition partition) {
+    addedPartitions.add(partition);
+  }
+
   void putGroup(Placement.Partition group) {
     changedGroups.put(group.id(), group);
   }
@@ -36,6 +42,7 @@ final class PlacementDraft {
   boolean hasChanges() {
     return !changedMembers.isEmpty()
         || !changedGroups.isEmpty()
+        || !addedPartitions.isEmpty()
         || formatVersion != base.formatVersion();
   }
 
@@ -43,14 +50,15 @@ final class PlacementDraft {
     Map<Integer, Placement.Member> members = new TreeMap<>(changedMembers);
     base.members().forEach(member -> members.putIfAbsent(member.id(), member));
     return new Placement(
-        base.clusterId(),
-        base.timelineId(),
-        base.version() + 1,
-        formatVersion,
-        List.copyOf(members.values()),
-        base.partitions().stream()
-            .map(group -> changedGroups.getOrDefault(group.id(), group))
-            .toList(),
-        changedGroups.getOrDefault(Placement.CONTROL_GROUP_ID, base.controlGroup()));
+            base.clusterId(),
+            base.timelineId(),
+            base.version() + 1,
+            formatVersion,
+            List.copyOf(members.values()),
+            base.partitions().stream()
+                .map(group -> changedGroups.getOrDefault(group.id(), group))
+                .toList(),
+            changedGroups.getOrDefault(Placement.CONTROL_GROUP_ID, base.controlGroup()))
+        .addPartitions(addedPartitions);
   }
 }

@@ -4,7 +4,6 @@ import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationStarter;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
@@ -17,7 +16,6 @@ import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Credit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
-import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -150,6 +148,10 @@ public final class InputAdmission {
       return null;
     }
     producers.consumePosition(producer, input);
+    if (head.caller().session().isPeer() && !context.ownsKey(input.key())) {
+      // The answer makes the outbox send this message to the child that has its key.
+      return null;
+    }
     newInputCount++;
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
@@ -261,18 +263,17 @@ public final class InputAdmission {
     if (producer == null || inputIndex < inputs.size()) {
       return;
     }
-    if (ProducerRow.isOutbox(producer.id)) {
-      // An outbox may match this answer to any of its attempts, so it names the position.
-      producer.addBatchResult(
-          new InputResult(
-              producer.lastPosition, InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
-    }
+
     producers.endBatch(producer);
     QueuedRequest head = queue.element();
     recordLatencyAfterCommit(head);
+    Response response =
+        new Response.Produced(producer.takeBatchResults(), removeHead(newInputCount));
     context.respondAfterCommit(
         head.caller(),
-        new Response.Produced(producer.takeBatchResults(), removeHead(newInputCount)));
+        head.caller().session().isPeer()
+            ? new Response.MessagesAccepted(producer.lastPosition, context.getLastChildId())
+            : response);
     producer = null;
     inputs = List.of();
   }

@@ -2,15 +2,18 @@ package dev.dockslip.engine.input;
 
 import dev.dockslip.engine.admin.PurgePage;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of {@link Table#INPUT_RESULT}. */
@@ -73,13 +76,13 @@ public final class InputResultRows {
   }
 
   /** Stores the first outcome of the producer's latest input. */
-  void insertResult(ProducerRow producer, InputResult result) {
+  void insertResult(ProducerRow producer, KeyId keyId, InputResult result) {
     producer.lastResultPosition = result.position();
-    journal.insert(createKey(producer, result.position()), encodeResult(result));
+    journal.insert(createKey(producer, result.position()), encodeResult(keyId, result));
   }
 
-  void replaceResult(ProducerRow producer, InputResult result) {
-    journal.put(createKey(producer, result.position()), encodeResult(result));
+  void replaceResult(ProducerRow producer, KeyId keyId, InputResult result) {
+    journal.put(createKey(producer, result.position()), encodeResult(keyId, result));
   }
 
   void deleteResult(ProducerRow producer, long position) {
@@ -122,8 +125,20 @@ public final class InputResultRows {
     return new InputResult(position, reader.readEnum(STATUSES), reader.readBytes());
   }
 
-  private static byte[] encodeResult(InputResult result) {
-    return new ByteWriter().writeEnum(result.status()).writeBytes(result.detail()).toByteArray();
+  /** Returns the hash of the key of a row's input. Rows of formats 1 to 3 have none. */
+  public static OptionalLong findKeyHash(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    reader.readByte();
+    reader.skip(reader.readVarintAsInt());
+    return reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
+  }
+
+  private static byte[] encodeResult(KeyId keyId, InputResult result) {
+    return new ByteWriter()
+        .writeEnum(result.status())
+        .writeBytes(result.detail())
+        .writeLong(Placement.hashKey(keyId.getKey()))
+        .toByteArray();
   }
 
   private static ByteWriter startKey(String producerId) {

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.ByteReader;
@@ -11,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a partition remembers of one producer. */
@@ -171,6 +175,29 @@ public final class ProducerRow {
     String id = OUTBOX_PREFIX + outboxId;
     byte[] value = rows.get(Table.PRODUCER.startKey().writeString(id).toByteArray());
     return value == null ? 0 : decodeLastPosition(id, value);
+  }
+
+  /** Returns {@link #readOutboxPosition} for every outbox, by its id. */
+  public static SortedMap<Long, Long> readOutboxPositions(RowReader rows) {
+    SortedMap<Long, Long> positions = new TreeMap<>();
+    // A row key starts with the length of the id, so each length has a prefix of its own.
+    for (int length = 2; length <= 1 + Long.toString(Long.MAX_VALUE).length(); length++) {
+      byte[] prefix =
+          Table.PRODUCER
+              .startKey()
+              .writeVarint(length)
+              .writeRaw(OUTBOX_PREFIX.getBytes(UTF_8))
+              .toByteArray();
+      rows.scan(
+          prefix,
+          prefix,
+          (key, value) -> {
+            String id = Table.readFields(key).readString();
+            positions.put(Long.parseLong(getName(id)), decodeLastPosition(id, value));
+            return true;
+          });
+    }
+    return positions;
   }
 
   /** Returns whether {@code id} is an outbox, which needs no outcomes. */

@@ -291,6 +291,7 @@ public final class ProducerTable implements InputOutcomes {
   @Override
   public void reportAccepted(KeyId keyId, Trigger.Event event) {
     reportInBatch(
+        keyId,
         event,
         new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
   }
@@ -306,6 +307,7 @@ public final class ProducerTable implements InputOutcomes {
     getProducer(event.producerId()).lastRefusedPosition = event.position();
     context.host().getMetrics().countRefusal(ErrorCode.OVERLOADED);
     reportInBatch(
+        keyId,
         event,
         new InputResult(event.position(), InputResult.Status.REFUSED, RowWriter.EMPTY_VALUE));
   }
@@ -315,6 +317,7 @@ public final class ProducerTable implements InputOutcomes {
     if (hasStoredResult(event)) {
       results.replaceResult(
           getProducer(event.producerId()),
+          keyId,
           new InputResult(event.position(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE));
     }
   }
@@ -327,7 +330,7 @@ public final class ProducerTable implements InputOutcomes {
       InputResult result,
       boolean wasAccepted) {
     if (!wasAccepted) {
-      reportInBatch(event, result);
+      reportInBatch(keyId, event, result);
     } else if (invocation.redriven()
         ? hasStoredResult(event)
         : !ProducerRow.isOutbox(event.producerId())) {
@@ -342,7 +345,7 @@ public final class ProducerTable implements InputOutcomes {
           || producer.epoch == 0) {
         results.deleteResult(producer, event.position());
       } else {
-        results.replaceResult(producer, result);
+        results.replaceResult(producer, keyId, result);
       }
       if (producer.session != null && event.position() > producer.settledPosition) {
         producer.addLateResult(result);
@@ -517,13 +520,13 @@ public final class ProducerTable implements InputOutcomes {
     }
   }
 
-  private void reportInBatch(Trigger.Event event, InputResult result) {
+  private void reportInBatch(KeyId keyId, Trigger.Event event, InputResult result) {
     if (result.status() != InputResult.Status.PROCESSED
         && !ProducerRow.isOutbox(event.producerId())) {
       ProducerRow producer = getProducer(event.producerId());
 
       producer.addBatchResult(result);
-      results.insertResult(producer, result);
+      results.insertResult(producer, keyId, result);
       scheduleWrite(producer);
       if (result.status() == InputResult.Status.ACCEPTED && producer.waitingInputCount++ == 0) {
         waitingProducers.put(producer.id, producer);

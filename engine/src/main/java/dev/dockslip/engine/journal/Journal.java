@@ -29,6 +29,11 @@ public final class Journal implements RowReader, RowWriter {
 
   private static final int MIN_DEFERRED_COMPRESSION_BYTES = 128 << 10;
 
+  /** Follows a leader's writes. It is called before each one, and must not write. */
+  public interface WriteListener {
+    void beforeWrite(byte[] key, boolean isPrefix);
+  }
+
   private record UncommittedEntry(int byteCount, List<Runnable> effects) {}
 
   private final RowCache cache;
@@ -48,6 +53,8 @@ public final class Journal implements RowReader, RowWriter {
   private long reservedBytes;
   private long committedIndex;
   private boolean isHeaderDirty;
+  private @Nullable WriteListener writeListener;
+  private @Nullable RowVisitor rowFilter;
 
   /** Continues after the entry at {@code appliedIndex}, which {@code cache} reflects. */
   public Journal(
@@ -63,6 +70,15 @@ public final class Journal implements RowReader, RowWriter {
 
   public BacklogSamples getBacklogSamples() {
     return backlogSamples;
+  }
+
+  public void setWriteListener(@Nullable WriteListener listener) {
+    writeListener = listener;
+  }
+
+  /** Hides the rows that {@code filter} rejects from {@link #scan} and {@link #listPointKeys}. */
+  public void setRowFilter(@Nullable RowVisitor filter) {
+    rowFilter = filter;
   }
 
   public PartitionHeader getHeader() {
@@ -81,7 +97,13 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Lists a page of point rows, among which {@link KeyId#fromMainRowKey} finds the keys. */
   public PointKeyPage listPointKeys(long position, int count) {
-    return cache.listPointKeys(position, count);
+    PointKeyPage page = cache.listPointKeys(position, count);
+    RowVisitor filter = rowFilter;
+    return filter == null
+        ? page
+        : new PointKeyPage(
+            page.keys().stream().filter(key -> filter.visitRow(key, EMPTY_VALUE)).toList(),
+            page.nextPosition());
   }
 
   /** Returns the value of a row that an invariant requires. */
@@ -95,11 +117,18 @@ public final class Journal implements RowReader, RowWriter {
 
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
-    rows.scan(prefix, startKey, visitor);
+    RowVisitor filter = rowFilter;
+    rows.scan(
+        prefix,
+        startKey,
+        filter == null
+            ? visitor
+            : (key, value) -> !filter.visitRow(key, value) || visitor.visitRow(key, value));
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
+    notifyWrite(key, /* isPrefix= */ false);
     operations.writeByte(EntryFormat.PUT).writeBytes(key).writeBytes(value);
     rows.put(key, value);
   }
@@ -130,6 +159,7 @@ public final class Journal implements RowReader, RowWriter {
     if (patchBytes > maxBytes) {
       return 0;
     }
+    notifyWrite(key, /* isPrefix= */ false);
     operations
         .writeByte(EntryFormat.PATCH)
         .writeBytes(key)
@@ -150,18 +180,21 @@ public final class Journal implements RowReader, RowWriter {
 
   /** Adds an ordered row that does not exist, as {@link RowCache#insert} describes. */
   public void insert(byte[] key, byte[] value) {
+    notifyWrite(key, /* isPrefix= */ false);
     operations.writeByte(EntryFormat.INSERT).writeBytes(key).writeBytes(value);
     cache.insert(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
+    notifyWrite(key, /* isPrefix= */ false);
     operations.writeByte(EntryFormat.DELETE).writeBytes(key);
     rows.delete(key);
   }
 
   @Override
   public void deletePrefix(byte[] prefix) {
+    notifyWrite(prefix, /* isPrefix= */ true);
     operations.writeByte(EntryFormat.DELETE_PREFIX).writeBytes(prefix);
     rows.deletePrefix(prefix);
   }
@@ -232,9 +265,12 @@ public final class Journal implements RowReader, RowWriter {
     isHeaderDirty = true;
   }
 
-  /** Returns the log index of the open entry, or a lower one if a membership entry precedes it. */
+  /**
+   * Returns the record index of the open entry, or a lower one if a membership entry precedes it.
+   * That is its log index plus {@link PartitionHeader#recordIndexOffset}.
+   */
   public long estimateOpenIndex() {
-    return committedIndex + uncommittedEntries.size() + 1;
+    return header.recordIndexOffset + committedIndex + uncommittedEntries.size() + 1;
   }
 
   /** Counts a write that will join the open entry later. A negative count cancels a reservation. */
@@ -302,5 +338,11 @@ public final class Journal implements RowReader, RowWriter {
     uncommittedMemory.releaseBytes(entry.byteCount());
     committedIndex = index;
     entry.effects().forEach(Runnable::run);
+  }
+
+  private void notifyWrite(byte[] key, boolean isPrefix) {
+    if (writeListener != null) {
+      writeListener.beforeWrite(key, isPrefix);
+    }
   }
 }

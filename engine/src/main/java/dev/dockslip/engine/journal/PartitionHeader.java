@@ -74,6 +74,15 @@ public final class PartitionHeader {
   /** Whether {@link Table#BLOCKED_TIMER} is known to be complete. Format 1 had no such table. */
   public boolean hasBlockedTimerIndex = true;
 
+  /**
+   * What the child of a split adds to a log index to get a record index. Lower record indexes are
+   * those of its ancestors.
+   */
+  public long recordIndexOffset;
+
+  /** The dead letters that the ancestors of such a child had emitted at its cutover. */
+  public long inheritedLetterCount;
+
   private long skippedInvocationIdCount;
 
   /** Describes the recovery with {@link #recoveryId}. */
@@ -171,13 +180,50 @@ public final class PartitionHeader {
       header.suspendsMessages = reader.hasRemaining() && reader.readBoolean();
       header.hasBlockedTimerIndex = reader.hasRemaining() && reader.readBoolean();
       header.restore = reader.hasRemaining() ? reader.readEnum(Restore.values()) : Restore.NONE;
+      if (reader.hasRemaining()) {
+        header.recordIndexOffset = reader.readVarint();
+        header.inheritedLetterCount = reader.readVarint();
+      }
     }
     return header;
   }
 
+  /**
+   * Continues from the {@code parent} of a split. The backlog and the paused keys are not
+   * inherited, because the child has counted its own.
+   */
+  public void inheritFrom(PartitionHeader parent) {
+    int restoreId = recoveryId;
+    Restore ownRestore = restore;
+    time = Math.max(time, parent.time);
+    firstInvocationTime = parent.firstInvocationTime;
+    lastInvocationId = parent.lastInvocationId;
+    skippedInvocationIdCount = parent.lastInvocationId;
+    lastCallSequence = parent.lastCallSequence;
+    firstHintTime = parent.firstHintTime;
+    inputWatermark = parent.inputWatermark;
+    watermarkHoldEndTime = parent.watermarkHoldEndTime;
+
+    firstIdempotencyDay = parent.firstIdempotencyDay;
+    recoveryId = parent.recoveryId;
+    areCallsSuspended = parent.areCallsSuspended;
+    suspendsMessages = parent.suspendsMessages;
+    hasBlockedTimerIndex = parent.hasBlockedTimerIndex;
+    restore = parent.restore;
+    // A restore between the cutover and the activation has been recorded in the child alone.
+    if (restoreId > recoveryId) {
+      boolean wereMessagesSuspended = areMessagesSuspended();
+      recordRecovery(restoreId);
+      restore = wereMessagesSuspended ? Restore.NONE : ownRestore;
+    }
+  }
+
   void save(RowWriter rows) {
-    rows.put(
-        ROW_KEY,
+    rows.put(ROW_KEY, encode());
+  }
+
+  public byte[] encode() {
+    ByteWriter writer =
         new ByteWriter()
             .writeByte(FORMAT_VERSION)
             .writeVarint(time)
@@ -198,8 +244,11 @@ public final class PartitionHeader {
             .writeRaw(backlogParts.encode())
             .writeBoolean(suspendsMessages)
             .writeBoolean(hasBlockedTimerIndex)
-            .writeEnum(restore)
-            .toByteArray());
+            .writeEnum(restore);
+    if (recordIndexOffset != 0) {
+      writer.writeVarint(recordIndexOffset).writeVarint(inheritedLetterCount);
+    }
+    return writer.toByteArray();
   }
 
   public static byte[] getRowKey() {

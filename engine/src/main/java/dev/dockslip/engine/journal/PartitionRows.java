@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * then makes the same decisions, and moves the rows out for good once they outgrow it. See
  * journal/point-row-store.md.
  */
-final class PartitionRows implements RowReader, RowWriter {
+public final class PartitionRows implements RowReader, RowWriter {
   /**
    * Bounds what a change of one row copies. Replicas must agree on it, so it is part of the format.
    */
@@ -35,7 +35,7 @@ final class PartitionRows implements RowReader, RowWriter {
   }
 
   /** Returns the key of the bundle that could hold {@code rowKey}, or null for other tables. */
-  static byte @Nullable [] findBundleKey(byte[] rowKey) {
+  public static byte @Nullable [] findBundleKey(byte[] rowKey) {
     if (!Table.KEY_DATA.hasRow(rowKey)) {
       return null;
     }
@@ -45,6 +45,15 @@ final class PartitionRows implements RowReader, RowWriter {
     byte[] key = Arrays.copyOf(BUNDLE_PREFIX, BUNDLE_PREFIX.length + fields.getOffset());
     System.arraycopy(rowKey, 0, key, BUNDLE_PREFIX.length, fields.getOffset());
     return key;
+  }
+
+  /**
+   * Returns the prefix of the rows that the bundle at {@code key} can hold, or null for other rows.
+   */
+  public static byte @Nullable [] findBundledPrefix(byte[] key) {
+    return key.length > BUNDLE_PREFIX.length && RowKeys.startsWith(key, BUNDLE_PREFIX)
+        ? Arrays.copyOfRange(key, BUNDLE_PREFIX.length, key.length)
+        : null;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.dockslip.engine.journal;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The kinds of ordered rows, each with the fields of its keys. A key starts with the table's tag.
@@ -9,72 +10,128 @@ import dev.dockslip.protocol.ByteWriter;
  */
 public enum Table {
   /** Key, kind, name: large values, map entries and the timers that overflow the main row. */
-  KEY_DATA(1),
+  KEY_DATA(1, Owner.KEY),
   /** Key, sequence: an input that waits for its key. */
-  INBOX(2),
+  INBOX(2, Owner.KEY),
   /** Key: the invocation that has started and must be the key's next to commit. */
-  OPEN_INVOCATION(3),
+  OPEN_INVOCATION(3, Owner.KEY),
   /** Key: an index of the keys that have an open invocation or inbox item to run. */
-  RUNNABLE_KEY(4),
+  RUNNABLE_KEY(4, Owner.KEY),
   /** Key: an index of the paused keys. */
-  PAUSED_KEY(5),
+  PAUSED_KEY(5, Owner.KEY),
   /** Time, key: none of the key's timers needs attention before this time. */
-  TIMER_HINT(6),
+  TIMER_HINT(6, Owner.TIMED_KEY),
   /** Producer: its epoch and positions. */
-  PRODUCER(7),
-  /** Producer, position: the outcome of an input, unless it was processed without a reply. */
-  INPUT_RESULT(8),
+  PRODUCER(7, Owner.PRODUCER),
+  /**
+   * Producer, position: an input's outcome, unless it was processed without a reply, and its key's
+   * hash.
+   */
+  INPUT_RESULT(8, Owner.DERIVED),
   /** Producer, range, last position: the checksums of consecutive inputs of a named producer. */
-  INPUT_CHECKSUMS(30),
+  INPUT_CHECKSUMS(30, Owner.PRODUCER),
   /** Index: the positions and checksums that one log entry has added to the rows of producers. */
-  PRODUCER_UPDATES(32),
+  PRODUCER_UPDATES(32, Owner.PRODUCER),
   /** Producer: the token that it has stored with its position. */
-  PRODUCER_TOKEN(31),
+  PRODUCER_TOKEN(31, Owner.PRODUCER),
   /** Stream: the sequence numbers and subscriptions of an output or outbox. */
-  STREAM(9),
+  STREAM(9, Owner.PARTITION),
   /** Stream, first sequence: consecutive emits of one log entry. */
-  STREAM_BLOCK(10),
+  STREAM_BLOCK(10, Owner.PARTITION),
   /** Service, priority, sequence: a committed request that has no result yet. */
-  CALL(11),
+  CALL(11, Owner.DERIVED),
   /** Key, call id: a request that is past its deadline or stopped, and waits for an operator. */
-  EXPIRED_CALL(12),
+  EXPIRED_CALL(12, Owner.KEY),
   /** Key, invocation id: a failed invocation that can be redriven. */
-  DEAD_LETTER(13),
+  DEAD_LETTER(13, Owner.KEY),
   /**
    * Day, key, idempotency key: the payload hash and outcome of a single event. With an empty last
    * field: the id of the last command that paused or resumed the key.
    */
-  IDEMPOTENCY_KEY(14),
+  IDEMPOTENCY_KEY(14, Owner.TIMED_KEY),
   /** Due time, key: an index of the busy keys whose earliest timer is due. They have no hint. */
-  BLOCKED_TIMER(15),
+  BLOCKED_TIMER(15, Owner.TIMED_KEY),
   /** Key, call id: the row key of that {@link #CALL} row. */
-  CALL_BY_KEY(16),
+  CALL_BY_KEY(16, Owner.KEY),
   /** Time, the row key of a {@link #CALL} row: when a wait for that call or its attempts ends. */
-  CALL_TIMEOUT(17),
+  CALL_TIMEOUT(17, Owner.DERIVED),
   /** Sequence: whether that at-most-once call may have been sent. */
-  CALL_MARKER(18),
+  CALL_MARKER(18, Owner.ALL_KEYS),
   /** No field: the last call that may have had an attempt, from a handover to the next commit. */
-  CALL_HANDOVER(19),
+  CALL_HANDOVER(19, Owner.ALL_KEYS),
   /** Key: the long runs of its open invocation that have started and not ended. */
-  UNFINISHED_RUN_COUNT(21),
+  UNFINISHED_RUN_COUNT(21, Owner.KEY),
   /** Key: the runs of its open invocation that have ended with an inconclusive violation. */
-  VIOLATION_COUNT(35),
+  VIOLATION_COUNT(35, Owner.KEY),
   /** The key of a backlog row, index: a key that owns part of that row. */
-  BACKLOG_SAMPLE(24),
+  BACKLOG_SAMPLE(24, Owner.DERIVED),
   /**
    * Client id: a client for whose input timers wait, and since when it owes an answer, if for long.
    */
-  KNOWN_CLIENT(40),
+  KNOWN_CLIENT(40, Owner.ALL_KEYS),
 
   /** One row, while calls are suspended: what a recovery or a restore has lost. */
-  RECOVERY_LOSS(50),
+  RECOVERY_LOSS(50, Owner.ALL_KEYS),
   /** Kind, id: a name or a schema to which main rows refer. */
-  ROW_DICTIONARY(60);
+  ROW_DICTIONARY(60, Owner.ALL_KEYS),
+  /** One row, in the child of a split: how far it has imported its parent's rows. */
+  SPLIT_IMPORT(70, Owner.PARTITION),
+  /** Child: the range that this partition has given to it, and the streams' ends at the cutover. */
+  SPLIT_CHILD(71, Owner.PARTITION),
+  /** Child: the batch that activates it, until all its voters have that. */
+  SPLIT_BATCH(72, Owner.PARTITION),
+  /** One row, in the child of a split: the partitions whose logs hold its keys' earlier records. */
+  SPLIT_ANCESTRY(73, Owner.PARTITION),
+  /** One row, in the child of a split: the streams that wait for those of its parent. */
+  SPLIT_HOLDS(74, Owner.PARTITION);
+
+  /** Whom a table's rows belong to, which decides where a split puts them. */
+  public enum Owner {
+    /** The key in the row key's first field. */
+    KEY,
+    /** The key that follows a time or a day in the row key. */
+    TIMED_KEY,
+    /** A key that is derived from the row's value, or from another row. */
+    DERIVED,
+    /** A producer, which sends to parent and child. Both get the row. */
+    PRODUCER,
+    /** No single key. Both parent and child get the row. */
+    ALL_KEYS,
+    /** The partition itself. The row stays in the parent. */
+    PARTITION
+  }
+
+  private static final @Nullable Table[] TABLES_BY_TAG = new Table[Byte.MAX_VALUE];
+
+  static {
+    for (Table table : values()) {
+      TABLES_BY_TAG[table.tag] = table;
+    }
+  }
 
   private final int tag;
+  private final Owner owner;
 
-  Table(int tag) {
+  Table(int tag, Owner owner) {
     this.tag = tag;
+    this.owner = owner;
+  }
+
+  /** Returns the table of {@code rowKey} or of a prefix, or null for a point row. */
+  public static @Nullable Table findTable(byte[] rowKey) {
+    return TABLES_BY_TAG[rowKey[0]];
+  }
+
+  /** Returns whether the rows count toward the backlog quota. */
+  public boolean isBacklog() {
+    return switch (this) {
+      case INBOX, OPEN_INVOCATION, STREAM_BLOCK, CALL, EXPIRED_CALL, DEAD_LETTER -> true;
+      default -> false;
+    };
+  }
+
+  public Owner getOwner() {
+    return owner;
   }
 
   /** Starts a row key. */

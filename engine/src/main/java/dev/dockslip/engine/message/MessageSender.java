@@ -59,7 +59,8 @@ public final class MessageSender {
     }
     long limitMultiple = 0;
     for (Effects.KeyMessage message : messages) {
-      Outbox outbox = streams.getOutbox(context.placement().findPartition(message.key()).id());
+      Outbox outbox =
+          streams.getOutbox(context.placement().findFoundingPartition(message.key()).id());
       Emit emit =
           new Emit(
               message.keyType(),

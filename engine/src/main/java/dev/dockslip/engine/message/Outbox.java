@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.input.SenderSamples;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.output.EmitStream;
+import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Emit;
-import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.PositionToken;
@@ -17,25 +19,26 @@ import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * Delivers the committed messages for one partition, as a producer whose positions are the stream's
- * sequence numbers. It needs no epoch: any leader, even a stale one, sends only committed messages
- * under their fixed positions.
+ * Delivers the committed messages for the range of one founding partition, as a producer whose
+ * positions are the stream's sequence numbers. It needs no epoch: any leader, even a stale one,
+ * sends only committed messages under their fixed positions.
  *
  * <p>After a forced recovery or a restore, the target may have seen positions that this partition
  * has lost. New messages therefore go to a new outbox, which is a new producer. They may repeat
  * lost messages, whose receivers would repeat their calls, so none is sent while calls are
  * suspended. They also wait for the earlier outboxes to the same target.
+ *
+ * <p>Each partition that has been split from the target is a further receiver, with a cursor of its
+ * own. It has inherited the target's position, so it continues where its parent has stopped.
  */
 public final class Outbox {
   public static final String SUBSCRIBER = "target";
 
   static final int PARTITION_BITS = 16;
-
-  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** The samples from which a key's undelivered bytes are estimated at their limit. */
   private static final int SAMPLES_PER_LIMIT = 16;
@@ -54,22 +57,8 @@ public final class Outbox {
   private final long maxBytesPerSender;
   private final long lastInheritedSequence;
   private final SenderSamples senders;
-  private int targetNodeId;
-  private boolean isWaiting;
+  private final SortedMap<Integer, OutboxReceiver> receivers = new TreeMap<>();
   private boolean arePredecessorsDrained;
-  private long retryNanos;
-  private boolean isTargetUnresponsive;
-
-  /** The unanswered batches since the last acknowledgement. A busy target can miss one. */
-  private int unansweredCount;
-
-  /** The target's last recovery id when the last batch was sent, and when the last answered was. */
-  private int sentRecoveryId;
-
-  private int answeredRecoveryId;
-
-  /** Whether the last batch was empty. It shows a recovered target which messages it has lost. */
-  private boolean isProbing;
 
   public Outbox(LeaderContext context, long id, EmitStream stream, Collection<Outbox> allOutboxes) {
     this.allOutboxes = allOutboxes;
@@ -83,7 +72,7 @@ public final class Outbox {
             context.limits().maxUndeliveredBytesPerKey(),
             Math.ceilDiv(context.settings().maxBacklogBytes(), QUOTA_DIVISOR));
     senders = new SenderSamples(maxBytesPerSender / SAMPLES_PER_LIMIT);
-    targetNodeId = getTargetReplicas().getFirst();
+    stream.getCursors().keySet().forEach(subscriber -> addReceiver(getReceiverId(id, subscriber)));
     stream.setCommitListener(this::sendMessages);
   }
 
@@ -103,16 +92,26 @@ public final class Outbox {
   }
 
   /**
+   * Returns the partition whose cursor in the outbox with {@code id} is named {@code subscriber}.
+   */
+  public static int getReceiverId(long id, String subscriber) {
+    return subscriber.equals(SUBSCRIBER) ? getPartition(id) : Integer.parseInt(subscriber);
+  }
+
+  /**
    * Appends {@code message}, and returns the sender's undelivered bytes as a multiple of their
-   * limit, rounded down. That is 0 while the target is unreachable or a recovery blocks delivery,
-   * which is not the sender's doing.
+   * limit, rounded down. That is 0 while the target is unreachable or delivery is blocked, which is
+   * not the sender's doing.
    */
   long appendMessage(KeyId sender, Emit message) {
     int byteCount = stream.append(sender, message);
     senders.addMessage(stream.getLastSequence(), sender, byteCount + MESSAGE_OVERHEAD_BYTES);
-    return unansweredCount > 1 || isBlockedByRecovery()
+    long limitMultiple = senders.estimateBytes(sender) / maxBytesPerSender;
+    return limitMultiple == 0
+            || isBlocked()
+            || receivers.values().stream().anyMatch(OutboxReceiver::isUnreachable)
         ? 0
-        : senders.estimateBytes(sender) / maxBytesPerSender;
+        : limitMultiple;
   }
 
   public long countUndeliveredMessages() {
@@ -126,12 +125,16 @@ public final class Outbox {
     return getAcknowledgedSequence() < lastInheritedSequence;
   }
 
-  public Response.MessageFlow describeFlow() {
-    return new Response.MessageFlow(
-        targetPartition,
-        (int) (id >>> PARTITION_BITS),
-        stream.getLastSequence(),
-        getAcknowledgedSequence());
+  public List<Response.MessageFlow> describeFlows() {
+    return receivers.keySet().stream()
+        .map(
+            receiverId ->
+                new Response.MessageFlow(
+                    receiverId,
+                    (int) getRecoveryId(id),
+                    stream.getLastSequence(),
+                    getAcknowledgedSequence(receiverId)))
+        .toList();
   }
 
   public String describeBacklog() {
@@ -141,45 +144,93 @@ public final class Outbox {
 
   /** Returns whether a batch is unanswered or about to be retried. */
   public boolean isWaiting() {
-    return isWaiting;
+    return receivers.values().stream().anyMatch(OutboxReceiver::isWaiting);
   }
 
-  /** Sends the next batch, unless one is in flight. */
+  /** Sends the next batch to each receiver, unless one is in flight. */
   public void sendMessages() {
-    long acknowledgedSequence = getAcknowledgedSequence();
-    boolean isEmpty = acknowledgedSequence == stream.getCommittedSequence();
-    if (isWaiting || (isEmpty && !isProbeDue())) {
+    receivers.values().forEach(OutboxReceiver::sendMessages);
+  }
+
+  /** Takes the answer to any earlier batch, including one that an earlier leader sent. */
+  public void onResponse(int receiverId, int nodeId, Response response) {
+    OutboxReceiver receiver = receivers.get(receiverId);
+    if (receiver == null) {
       return;
     }
-    isWaiting = true;
-    if ((!isEmpty && isBlockedByRecovery()) || context.host().getResponseMemory().isExhausted()) {
-      isTargetUnresponsive = false;
-      retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
-      return;
+    if (response instanceof Response.MessagesAccepted accepted
+        && addChildren(receiverId, accepted.lastChildId())) {
+      long sequence = Math.min(accepted.position(), stream.getCommittedSequence());
+      boolean hasAdvanced = sequence > getAcknowledgedSequence(receiverId);
+      if (hasAdvanced) {
+        stream.advanceCursor(getSubscriber(receiverId), sequence);
+        senders.removeMessagesUpTo(getAcknowledgedSequence());
+      }
+      receiver.onAccepted(nodeId, hasAdvanced);
+    } else if (response instanceof Response.Failure failure) {
+      receiver.onFailure(nodeId, failure);
     }
-    isProbing = isEmpty;
-    sentRecoveryId = getTargetRecoveryId();
+  }
+
+  public void retryIfDue(long nowNanos) {
+    receivers.values().forEach(receiver -> receiver.retryIfDue(nowNanos));
+  }
+
+  boolean hasMessages(int receiverId) {
+    return getAcknowledgedSequence(receiverId) != stream.getCommittedSequence();
+  }
+
+  long getAcknowledgedSequence(int receiverId) {
+    return requireNonNull(stream.getCursors().get(getSubscriber(receiverId))).sequence();
+  }
+
+  /** Returns whether earlier messages must be delivered first, or a recovery has suspended all. */
+  boolean isBlocked() {
+    if (!arePredecessorsDrained) {
+      arePredecessorsDrained =
+          allOutboxes.stream()
+              .filter(other -> other.targetPartition == targetPartition && other.id < id)
+              .allMatch(other -> other.getAcknowledgedSequence() == other.stream.getLastSequence());
+    }
+    return !arePredecessorsDrained
+        || context.journal().getHeader().areMessagesSuspended()
+        || context.host().isStreamHeld(Streams.getHoldName(targetPartition), SUBSCRIBER);
+  }
+
+  /**
+   * Returns the next batch for {@code receiver}. It omits the messages for other receivers, except
+   * for the key of a last one, so that the receiver's position reaches the end of the batch.
+   */
+  Frame createBatch(Placement.Partition receiver) {
+    long acknowledgedSequence = getAcknowledgedSequence(receiver.id());
+    long lastHash = findLastHash(receiver);
     List<Input> inputs = new ArrayList<>();
     ByteReader reader =
         new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
     long lastLegacyPosition = 0;
-    while (reader.hasRemaining()) {
+    for (long position = acknowledgedSequence + 1; reader.hasRemaining(); position++) {
       Emit message = Emit.readFrom(reader);
       if (message.isLegacy()) {
-        lastLegacyPosition = acknowledgedSequence + inputs.size() + 1;
+        lastLegacyPosition = position;
       }
-      inputs.add(
-          new Input(
-              acknowledgedSequence + inputs.size() + 1,
-              message.keyType(),
-              message.key(),
-              message.payload(),
-              message.traceContext()));
+      long hash = receivers.size() == 1 ? receiver.firstHash() : Placement.hashKey(message.key());
+      boolean isInRange = hash >= receiver.firstHash() && hash <= lastHash;
+      if (isInRange || !reader.hasRemaining()) {
+        inputs.add(
+            new Input(
+                position,
+                message.keyType(),
+                message.key(),
+                isInRange ? message.payload() : RowWriter.EMPTY_VALUE,
+                message.traceContext()));
+      }
     }
-    Request batch =
+    return new Frame(
+        new OutboxRoute(context.partition(), createId(receiver.id(), getRecoveryId(id)))
+            .toRequestId(),
         new Request.Produce(
-            targetPartition,
-            Long.toString(createId(context.partition(), id >>> PARTITION_BITS)),
+            receiver.id(),
+            Long.toString(createId(context.partition(), getRecoveryId(id))),
             /* epoch= */ 0,
             acknowledgedSequence,
             /* settledPosition= */ 0,
@@ -188,81 +239,57 @@ public final class Outbox {
             inputs,
             /* instanceId= */ 0,
             PositionToken.NONE,
-            lastLegacyPosition);
-    context
-        .host()
-        .sendToNode(
-            targetNodeId, new Frame(new OutboxRoute(context.partition(), id).toRequestId(), batch));
-    isTargetUnresponsive = true;
-    retryNanos = context.host().getNanoTime() + RESPONSE_TIMEOUT_NANOS;
+            lastLegacyPosition));
   }
 
-  /** Takes the answer to any earlier batch, including one that an earlier leader sent. */
-  public void onResponse(int nodeId, Response response) {
-    if (response instanceof Response.Produced produced) {
-      long sequence =
-          Math.min(produced.results().getFirst().position(), stream.getCommittedSequence());
-      boolean hasAdvanced = sequence > getAcknowledgedSequence();
-      if (hasAdvanced) {
-        stream.advanceCursor(SUBSCRIBER, sequence);
-        senders.removeMessagesUpTo(sequence);
+  /**
+   * Returns the end of the range that {@code receiver} had in its latest answer, or a higher hash.
+   */
+  private long findLastHash(Placement.Partition receiver) {
+    long lastHash = Long.MAX_VALUE;
+    for (int receiverId : receivers.keySet()) {
+      Placement.Partition other = context.host().getPlacement().findPartitionById(receiverId);
+      if (other != null && other.firstHash() > receiver.firstHash()) {
+        lastHash = Math.min(lastHash, other.firstHash() - 1);
       }
-      if (hasAdvanced || isProbing) {
-        isProbing = false;
-        answeredRecoveryId = sentRecoveryId;
-        unansweredCount = 0;
-        targetNodeId = nodeId;
-        isWaiting = false;
-        sendMessages();
-      }
-    } else if (response instanceof Response.Failure failure
-        && isWaiting
-        && nodeId == targetNodeId) {
-      if (failure.leaderId() != 0) {
-        targetNodeId = failure.leaderId();
-      }
-      isTargetUnresponsive = failure.code() == ErrorCode.NOT_LEADER && failure.leaderId() == 0;
-      retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
     }
+    return lastHash;
   }
 
-  public void retryIfDue(long nowNanos) {
-    if (isWaiting && nowNanos - retryNanos >= 0) {
-      if (isTargetUnresponsive) {
-        unansweredCount++;
-        List<Integer> replicas = getTargetReplicas();
-        targetNodeId = replicas.get((replicas.indexOf(targetNodeId) + 1) % replicas.size());
+  /**
+   * Makes the children of {@code parentId} receivers, before its cursor passes a message that it
+   * has skipped. Returns false if this node does not know them yet.
+   */
+  private boolean addChildren(int parentId, int lastChildId) {
+    if (lastChildId == 0 || receivers.containsKey(lastChildId)) {
+      return true;
+    }
+    Placement placement = context.host().getPlacement();
+    if (placement.findPartitionById(lastChildId) == null) {
+      return false;
+    }
+    for (Placement.Partition child : placement.listChildren(parentId)) {
+      if (child.id() <= lastChildId && !receivers.containsKey(child.id())) {
+        stream.addCursor(getSubscriber(child.id()), getAcknowledgedSequence(parentId));
+        addReceiver(child.id());
       }
-      isWaiting = false;
-      sendMessages();
-    } else if (isProbeDue()) {
-      sendMessages();
     }
+    return true;
   }
 
-  private boolean isProbeDue() {
-    return getTargetRecoveryId() > answeredRecoveryId && getAcknowledgedSequence() > 0;
+  private void addReceiver(int receiverId) {
+    receivers.put(receiverId, new OutboxReceiver(context, this, receiverId));
   }
 
-  private int getTargetRecoveryId() {
-    return context.host().getPlacement().getGroup(targetPartition).getLastRecoveryId();
+  private String getSubscriber(int receiverId) {
+    return receiverId == targetPartition ? SUBSCRIBER : Integer.toString(receiverId);
   }
 
-  private boolean isBlockedByRecovery() {
-    if (!arePredecessorsDrained) {
-      arePredecessorsDrained =
-          allOutboxes.stream()
-              .filter(other -> other.targetPartition == targetPartition && other.id < id)
-              .allMatch(other -> other.getAcknowledgedSequence() == other.stream.getLastSequence());
-    }
-    return !arePredecessorsDrained || context.journal().getHeader().areMessagesSuspended();
-  }
-
+  /** Returns the sequence up to which all receivers have acknowledged. */
   private long getAcknowledgedSequence() {
-    return requireNonNull(stream.getCursors().get(SUBSCRIBER)).sequence();
-  }
-
-  private List<Integer> getTargetReplicas() {
-    return context.host().getPlacement().getGroup(targetPartition).replicas();
+    return stream.getCursors().values().stream()
+        .mapToLong(EmitStream.Cursor::sequence)
+        .min()
+        .orElseThrow();
   }
 }

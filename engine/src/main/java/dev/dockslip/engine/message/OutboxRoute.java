@@ -3,6 +3,8 @@ package dev.dockslip.engine.message;
 /**
  * The partition and the outbox of a batch of messages. Its request id, so that the answer finds its
  * way.
+ *
+ * @param outboxId has the receiver in place of its founding ancestor
  */
 public record OutboxRoute(int sourcePartition, long outboxId) {
   public static OutboxRoute fromRequestId(long requestId) {

@@ -85,8 +85,8 @@ public final class ConsumerGroups {
   }
 
   private BitSet collectPartitions(List<Integer> partitions) {
-    int maxPartition =
-        context.placement().partitions().stream().mapToInt(Placement.Partition::id).max().orElse(0);
+    // A consumer can know of a split before this node does.
+    int maxPartition = Placement.CONTROL_GROUP_ID - 1;
     BitSet collected = new BitSet();
     for (int partition : partitions) {
       if (partition > maxPartition) {

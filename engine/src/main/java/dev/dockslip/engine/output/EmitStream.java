@@ -212,6 +212,13 @@ public final class EmitStream {
     return cursor;
   }
 
+  /** Adds a subscriber without a claim, after a {@code sequence} that is kept. */
+  public void addCursor(String subscriber, long sequence) {
+    cursors.put(subscriber, new Cursor(0, sequence));
+    journal.reserveBytes(ROW_OVERHEAD_BYTES);
+    markChanged();
+  }
+
   public void advanceCursor(String subscriber, long sequence) {
     Cursor cursor = requireNonNull(cursors.get(subscriber));
     if (sequence > cursor.sequence()) {
@@ -264,20 +271,9 @@ public final class EmitStream {
       closeBlock(openBlock);
     }
     history.trimBefore(trimmedSequence);
-    ByteWriter value =
-        new ByteWriter()
-            .writeVarint(lastSequence)
-            .writeVarint(trimmedSequence)
-            .writeVarint(lastEpoch);
-    history.writeTo(value);
-    cursors.forEach(
-        (subscriber, cursor) ->
-            value
-                .writeString(subscriber)
-                .writeVarint(cursor.epoch())
-                .writeVarint(cursor.sequence()));
+    byte[] value = StreamRow.encode(lastSequence, trimmedSequence, lastEpoch, history, cursors);
     journal.put(createStreamKey(), value);
-    streamRowBytes = value.getSize();
+    streamRowBytes = value.length;
     long flushedSequence = lastSequence;
     journal.afterCommit(
         () -> {

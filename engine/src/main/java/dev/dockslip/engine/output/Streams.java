@@ -4,9 +4,11 @@ import dev.dockslip.api.Output;
 import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -99,13 +101,38 @@ public final class Streams implements EmitStream.Listener {
     return output;
   }
 
-  /** Returns the outbox for new messages to {@code targetPartition}. */
+  /**
+   * Returns the name under which a child holds its messages to founding partition {@code
+   * targetPartition}.
+   */
+  public static String getHoldName(int targetPartition) {
+    return OUTBOX_PREFIX + targetPartition;
+  }
+
+  /** Passes on node {@code nodeId}'s answer to a batch of messages. */
+  public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
+    Placement placement = context.host().getPlacement();
+    Placement.Partition receiver =
+        placement.findPartitionById(Outbox.getPartition(route.outboxId()));
+    Outbox outbox =
+        receiver == null
+            ? null
+            : outboxes.get(
+                Outbox.createId(
+                    placement.getFoundingAncestor(receiver).id(),
+                    Outbox.getRecoveryId(route.outboxId())));
+    if (outbox != null) {
+      outbox.onResponse(Outbox.getPartition(route.outboxId()), nodeId, response);
+    }
+  }
+
+  /** Returns the outbox for new messages to founding partition {@code targetPartition}. */
   public Outbox getOutbox(int targetPartition) {
     return getOutboxById(
         Outbox.createId(targetPartition, context.journal().getHeader().recoveryId));
   }
 
-  public Outbox getOutboxById(long id) {
+  private Outbox getOutboxById(long id) {
     return outboxes.computeIfAbsent(
         id,
         _ ->

@@ -205,8 +205,14 @@ public final class Subscriptions {
 
   private boolean isReady(WaitingFetch fetch) {
     Request.Fetch request = fetch.request();
-    return request.afterSequence() != streams.getOutput(request.output()).getCommittedSequence()
+    return (!isHeld(request)
+            && request.afterSequence()
+                != streams.getOutput(request.output()).getCommittedSequence())
         || context.clock().getNanoTime() - fetch.deadlineNanos() >= 0;
+  }
+
+  private boolean isHeld(Request.Fetch request) {
+    return context.host().isStreamHeld(request.output(), request.subscription());
   }
 
   private boolean isReady(WaitingPeek peek) {
@@ -216,6 +222,9 @@ public final class Subscriptions {
 
   private Response readEmits(WaitingFetch fetch, int maxBytes) {
     Request.Fetch request = fetch.request();
+    if (isHeld(request)) {
+      return new Response.Emits(request.historyId(), RowWriter.EMPTY_VALUE);
+    }
     EmitStream output = streams.getOutput(request.output());
     byte[] emits =
         output.readEmits(request.afterSequence(), Math.clamp(request.maxBytes(), 1, maxBytes));

@@ -15,12 +15,13 @@ import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
+import dev.dockslip.engine.split.SplitHost;
+import dev.dockslip.engine.split.Splits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,8 @@ final class Leadership implements LeaderHost {
   private final SynchronizedRows synchronizedRows;
   private final PartitionProcessor leader;
   private final CallDrain callDrain;
+  private final Journal journal;
+  private final Splits splits;
 
   /** The sender of each outbox's latest batch, by its request id, which names the outbox. */
   private final Map<Long, Caller> outboxCallers = new TreeMap<>();
@@ -52,42 +55,28 @@ final class Leadership implements LeaderHost {
   private final boolean wereArchivedCallsSuspended;
   private volatile boolean isLeading = true;
 
-  Leadership(long term, PartitionEngine engine, Partition partition, NodeServices services) {
+  Leadership(
+      long term,
+      PartitionEngine engine,
+      Partition partition,
+      NodeServices services,
+      SplitRole splitRole) {
     this.term = term;
     this.engine = engine;
     this.partition = partition;
     this.services = services;
     services.leaderCount().incrementAndGet();
     responseMemory = openAccount(MemoryUse.UNSENT_RESPONSES);
-    Journal journal =
-        new Journal(
-            engine.getRows().getCache(),
-            engine.getRows().getAppliedIndex(),
-            services.settings().limits(),
-            openAccount(MemoryUse.UNCOMMITTED_ENTRIES));
-    callDrain =
-        new CallDrain(
-            () -> services.callScheduler().getRemainingAttemptNanos(this),
-            waitNanos ->
-                !partition.isStalled()
-                    && services.callScheduler().hasCommittableResult(this, waitNanos),
-            (isShutdown, callback) ->
-                post(
-                    () -> {
-                      // A leader without a successor exits without a last entry.
-                      getLeader().discountDetachedRuns();
-                      if (isShutdown) {
-                        getLeader().recordHandover();
-                      }
-                      journal.afterCommit(callback);
-                    }));
+    journal = splitRole.getJournal();
+    splits = splitRole.getSplits();
+    callDrain = createCallDrain();
     partition.callDrain = callDrain;
     synchronizedRows =
         new SynchronizedRows(engine, journal, services.environment().fatalErrorHandler());
     leader =
         new PartitionProcessor(
             partition.getId(),
-            getPlacement(),
+            splitRole.getOwnPlacement(),
             services.settings(),
             services.invocations(),
             this,
@@ -118,15 +107,29 @@ final class Leadership implements LeaderHost {
   /** Raft takes this only during a planned transfer, but the writes must count as speculative. */
   void proposeLastEntry() {
     leader.discountDetachedRuns();
-    if (callDrain.isComplete()) {
+    CallDrain splitDrain = partition.splitDrain;
+    if (callDrain.isComplete() || (splitDrain != null && splitDrain.isComplete())) {
       leader.recordHandover();
     }
     leader.proposeEntry();
   }
 
+  /**
+   * See {@link SplitHost#drainCalls}. Each drain is a new object, so no tick can complete a
+   * cancelled one.
+   */
+  boolean drainCallsForSplit() {
+    CallDrain drain = partition.splitDrain;
+    if (drain == null) {
+      partition.splitDrain = createCallDrain();
+    }
+    return drain != null && drain.isComplete();
+  }
+
   void close() {
     isLeading = false;
     partition.callDrain = null;
+    partition.splitDrain = null;
     services.leaderCount().decrementAndGet();
     leader.close();
     accounts.forEach(MemoryAccount::close);
@@ -135,9 +138,8 @@ final class Leadership implements LeaderHost {
 
   @Override
   public void propose(Supplier<byte[]> command) {
-    engine.getRows().addSpeculativeEntry(term, List.copyOf(commitActions));
+    engine.proposeCommand(term, command, List.copyOf(commitActions));
     commitActions.clear();
-    engine.runOnLoop(() -> partition.getReplica().propose(term, command.get()));
   }
 
   @Override
@@ -234,7 +236,12 @@ final class Leadership implements LeaderHost {
 
   @Override
   public int getRecoveryId() {
-    return Terms.getRecoveryId(term);
+    return splits.getRecoveryId();
+  }
+
+  @Override
+  public boolean isStreamHeld(String stream, String subscriber) {
+    return splits.isStreamHeld(stream, subscriber);
   }
 
   @Override
@@ -310,12 +317,34 @@ final class Leadership implements LeaderHost {
 
   @Override
   public boolean allowsAttemptUntil(long endNanos) {
-    return callDrain.allowsAttemptUntil(endNanos) && hasRoomForResults();
+    CallDrain splitDrain = partition.splitDrain;
+    return isLeading
+        && callDrain.allowsAttemptUntil(endNanos)
+        && (splitDrain == null || splitDrain.allowsAttemptUntil(endNanos))
+        && hasRoomForResults();
   }
 
   @Override
   public ClockBounds getClockBounds() {
     return requireNonNull(partition.getClockBounds());
+  }
+
+  private CallDrain createCallDrain() {
+    return new CallDrain(
+        () -> services.callScheduler().getRemainingAttemptNanos(this),
+        waitNanos ->
+            !partition.isStalled()
+                && services.callScheduler().hasCommittableResult(this, waitNanos),
+        (isShutdown, callback) ->
+            post(
+                () -> {
+                  // A leader without a successor exits without a last entry.
+                  getLeader().discountDetachedRuns();
+                  if (isShutdown) {
+                    getLeader().recordHandover();
+                  }
+                  journal.afterCommit(callback);
+                }));
   }
 
   /** A result cannot be dropped, so its attempt waits while the rows or the disk are full. */

@@ -42,6 +42,12 @@ final class LogScanner {
     LogWindow openWindow(long firstIndex, long lastIndex);
   }
 
+  /** Reads the entries from before a split. Called on the event loop, like its callbacks. */
+  interface AncestorReader {
+    /** Passes the entry, or null if it is no longer retained, unless too few replicas answer. */
+    void readEntry(long recordIndex, Consumer<@Nullable Entry> onResult, Runnable onUnavailable);
+  }
+
   /** Reads an entry that the log no longer retains. Called on the event loop. */
   interface ArchiveSource {
     CompletableFuture<Optional<Entry>> readEntry(long logIndex);
@@ -53,6 +59,8 @@ final class LogScanner {
   private final Semaphore scanPermits;
   private final AtomicInteger prefetchCount = new AtomicInteger();
   private int scanCount;
+  private volatile long recordIndexOffset;
+  private AncestorReader ancestorReader = (_, onResult, _) -> onResult.accept(null);
 
   LogScanner(
       WindowSource windowSource,
@@ -63,6 +71,12 @@ final class LogScanner {
     this.archiveSource = archiveSource;
     this.environment = environment;
     this.scanPermits = scanPermits;
+  }
+
+  /** Makes scans read the record indexes below {@code offset} through {@code reader}. */
+  void setAncestors(long offset, AncestorReader reader) {
+    recordIndexOffset = offset;
+    ancestorReader = reader;
   }
 
   /** Runs {@code scan} and sends its answer to {@code caller}. Called on the event loop. */
@@ -143,6 +157,10 @@ final class LogScanner {
       Response response = scan.advanceWithoutReading();
       if (response == null) {
         long index = scan.getNextIndex();
+        if (index < recordIndexOffset) {
+          environment.eventLoop().execute(() -> visitAncestorEntry(scan, window, completion));
+          return;
+        }
         if (index < window.firstIndex || index > window.lastIndex) {
           int entryCount =
               Math.min(MAX_WINDOW_ENTRY_COUNT, window.entryCount * WINDOW_GROWTH_FACTOR);
@@ -152,11 +170,12 @@ final class LogScanner {
               .execute(() -> scheduleTask(scan, new Window(index, entryCount), completion));
           return;
         }
-        Entry entry = window.entries.readEntry(index);
-        if (entry == null && scan.readsArchive()) {
+        Entry entry = window.entries.readEntry(index - recordIndexOffset);
+        if (entry == null && index > recordIndexOffset && scan.readsArchive()) {
           environment
               .eventLoop()
-              .execute(() -> visitArchivedEntry(scan, index, window, completion));
+              .execute(
+                  () -> visitArchivedEntry(scan, index - recordIndexOffset, window, completion));
           return;
         }
         response = scan.visitEntry(entry);
@@ -166,6 +185,30 @@ final class LogScanner {
       }
     }
     scheduleTask(scan, window, completion);
+  }
+
+  /** Takes over the reference to {@code window}, like a task. Called on the event loop. */
+  private void visitAncestorEntry(LogScan scan, Window window, Consumer<Response> completion) {
+    Consumer<@Nullable Response> continuation =
+        response -> {
+          if (!finishStep(scan, response, window, completion)) {
+            visitEntries(scan, window, completion);
+          }
+        };
+    ancestorReader.readEntry(
+        scan.getNextIndex(),
+        entry ->
+            environment.scanExecutor().execute(() -> continuation.accept(scan.visitEntry(entry))),
+        () ->
+            environment
+                .scanExecutor()
+                .execute(
+                    () ->
+                        continuation.accept(
+                            scan.finishAfterFailure(
+                                new Response.Failure(
+                                    ErrorCode.OVERLOADED,
+                                    "the journal continues in the log of the partition that had the key before a split, whose replicas do not answer")))));
   }
 
   /** Starts any read-ahead. Returns whether {@code response} has completed the scan. */
@@ -237,7 +280,8 @@ final class LogScanner {
       this.entryCount = entryCount;
       firstIndex = index - entryCount;
       lastIndex = index + Math.min(LOOKAHEAD_ENTRY_COUNT, Long.MAX_VALUE - index);
-      entries = windowSource.openWindow(firstIndex, lastIndex);
+      entries =
+          windowSource.openWindow(firstIndex - recordIndexOffset, lastIndex - recordIndexOffset);
     }
 
     void releaseReference() {

@@ -10,6 +10,7 @@ import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +30,8 @@ import java.util.function.Supplier;
  *     loop
  * @param peerSender sends a message to a node; called on the event loop
  * @param leaderListener told when a partition starts or stops serving; called on the event loop
+ * @param splitListener told which children own their ranges, before a partition that knows it
+ *     serves; called on the event loop
  */
 public record NodeServices(
     int nodeId,
@@ -47,4 +50,5 @@ public record NodeServices(
     Consumer<PendingCall> callSubmitter,
     EngineMetrics metrics,
     BiConsumer<Integer, byte[]> peerSender,
-    Consumer<Response.Leader> leaderListener) {}
+    Consumer<Response.Leader> leaderListener,
+    Consumer<List<Integer>> splitListener) {}

@@ -9,9 +9,11 @@ import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
+import dev.dockslip.engine.split.Ancestry;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
@@ -65,15 +67,23 @@ public final class Partition implements ReplicaListener {
   /** That of the current leadership, if there is one. */
   volatile @Nullable CallDrain callDrain;
 
+  /** Set while the leader waits for its calls, to cut over to a child. */
+  volatile @Nullable CallDrain splitDrain;
+
+  /** As of the last tick in which this replica led the child of a split. */
+  volatile long indexOnAllVoters;
+
   private final int id;
   private final Replica replica;
   private final NodeServices services;
   private final PartitionEngine engine;
   private final LogScanner logScanner;
+  private final AncestorLogs ancestorLogs;
   private final MemoryAccount requestMemory;
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
+  private boolean hasParent;
   private long nextReclamationNanos;
   private long maxDirtyBytes;
 
@@ -104,6 +114,7 @@ public final class Partition implements ReplicaListener {
             replica::readArchivedEntry,
             services.environment(),
             services.scanPermits());
+    ancestorLogs = new AncestorLogs(id, replica, services);
     loadSampler = new LoadSampler(services.environment().eventLoop().getNanoTime());
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     lastActiveNanos = nextReclamationNanos;
@@ -151,6 +162,19 @@ public final class Partition implements ReplicaListener {
     engine.postToLeader(leader -> leader.handleOutboxResponse(route, nodeId, response));
   }
 
+  /** Takes a message from node {@code nodeId} about a split of this partition or of its parent. */
+  public void handleSplitMessage(int nodeId, SplitMessage message) {
+    if (message instanceof SplitMessage.EntryQuery query) {
+      ancestorLogs.answerQuery(nodeId, query);
+    } else if (message instanceof SplitMessage.EntryResponse response) {
+      ancestorLogs.handleResponse(nodeId, response);
+    } else if (isElected) {
+      hasParent |=
+          message instanceof SplitMessage.ProgressQuery || message instanceof SplitMessage.Batch;
+      engine.postSplitMessage(nodeId, message);
+    }
+  }
+
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
     this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
@@ -160,6 +184,13 @@ public final class Partition implements ReplicaListener {
     lastActiveNanos = nowNanos;
     if (isReady() && servedTerm == replica.getTerm() && nowNanos - staleLeaderEndNanos >= 0) {
       leaderSeenNanos = nowNanos;
+    }
+    CallDrain drain = splitDrain;
+    if (drain != null) {
+      drain.advance(nowNanos, /* isShutdown= */ false);
+    }
+    if (hasParent) {
+      indexOnAllVoters = replica.getIndexOnAllVoters();
     }
     if (isElected) {
       engine.wakeIfDue(nowNanos);
@@ -323,6 +354,11 @@ public final class Partition implements ReplicaListener {
     return logScanner;
   }
 
+  void setAncestry(Ancestry ancestry, long recordIndexOffset) {
+    ancestorLogs.setAncestry(ancestry);
+    logScanner.setAncestors(recordIndexOffset, ancestorLogs::readEntry);
+  }
+
   Replica getReplica() {
     return replica;
   }
@@ -360,6 +396,10 @@ public final class Partition implements ReplicaListener {
   /** Tells all clients that the engine has started or stopped serving. */
   void announceLeader(boolean isServing) {
     this.isServing = isServing;
+    if (!isServing) {
+      // A restart within the term replays nothing that was delivered before it.
+      replayStartNanos = null;
+    }
     services.leaderListener().accept(getLeader());
   }
 

@@ -10,7 +10,9 @@ import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.WorkClass;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
+import dev.dockslip.engine.split.Lineage;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
@@ -21,9 +23,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
 
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+  private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** The threads of handlers that wait for this monitor or hold it, to read rows. */
   final Set<Long> readingThreadIds = ConcurrentHashMap.newKeySet();
@@ -51,6 +56,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
   private @Nullable Leadership leadership;
+
+  /** Set whenever {@link #leadership} is, and also while this replica leads without serving. */
+  private @Nullable SplitRole splitRole;
 
   /** The term in which Raft has elected this replica, or 0. */
   private long electedTerm;
@@ -85,6 +93,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         () -> {
           if (leadership != null) {
             task.accept(leadership.getLeader());
+          }
+        });
+  }
+
+  void postSplitMessage(int nodeId, SplitMessage message) {
+    post(
+        () -> {
+          if (splitRole != null && !getRows().isFull()) {
+            splitRole.getSplits().handleMessage(nodeId, message);
           }
         });
   }
@@ -131,7 +148,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     if (!isInRound) {
       beginRound();
     }
-    if (leadership != null && !getRows().isFull()) {
+    if (leadership != null && mayStartRun()) {
       inlineRun = leadership.getLeader().startNextRun();
       if (inlineRun != null) {
         partition.loadSampler.countRun(inlineRun);
@@ -175,10 +192,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   synchronized void close() {
     isClosed = true;
     permit.endRound(/* needsPermit= */ false);
-    if (leadership != null) {
-      leadership.close();
-      leadership = null;
-    }
+    closeLeadership();
     releaseRows();
   }
 
@@ -190,7 +204,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   void replaceStore(PartitionStore store) {
-    if (leadership != null) {
+    if (splitRole != null) {
       throw new IllegalStateException(
           "cannot replace the store of partition %d while it leads in term %d"
               .formatted(partition.getId(), electedTerm));
@@ -224,12 +238,34 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     electedTerm = 0;
     if (leadership != null) {
       leadership.proposeLastEntry();
+    } else if (splitRole != null) {
+      splitRole.proposeEntry();
+    }
+    stopLeading();
+  }
+
+  /**
+   * Ends the current leadership. If the term continues, another one starts from the committed rows.
+   */
+  void stopLeading() {
+    if (leadership != null) {
       leadership.redirectOutboxes();
-      leadership.close();
-      leadership = null;
+    }
+    if (splitRole != null) {
+      closeLeadership();
       leaderQueuedBytes = 0;
       announceLeader();
     }
+  }
+
+  @Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Proposes an entry that the rows include already. If it commits, {@code commitActions} run. */
+  void proposeCommand(long term, Supplier<byte[]> command, List<Runnable> commitActions) {
+    getRows().addSpeculativeEntry(term, commitActions);
+    runOnLoop(() -> partition.getReplica().propose(term, command.get()));
   }
 
   /** Queues {@code action} for the event loop. */
@@ -245,6 +281,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   public void onProposalCommitted(long index) {
     if (leadership != null) {
       leadership.getLeader().onEntryCommitted(index);
+    } else if (splitRole != null) {
+      splitRole.getJournal().onEntryCommitted(index);
     }
   }
 
@@ -299,26 +337,33 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       }
       task.run();
       startLeadingIfReady();
-      if (leadership != null && leadership.getLeader().isEntryFull()) {
-        leadership.getLeader().proposeEntry();
+      if (splitRole != null && splitRole.getJournal().isEntryFull()) {
+        splitRole.proposeEntry();
       }
     }
     startLeadingIfReady();
     flushLoopActions();
+    // A leader that does not serve uses its permit for the steps of a split.
+    boolean hasPermit = splitRole != null && permit.beginRound();
     if (leadership != null) {
-      leadership.getLeader().beginRound(handledNanos, permit.beginRound());
+      leadership.getLeader().beginRound(handledNanos, hasPermit);
     }
   }
 
   private void endRound() {
     isInRound = false;
-    WorkClass readyClass = null;
+
     if (leadership != null) {
       PartitionProcessor leader = leadership.getLeader();
       leader.proposeEntry();
       leaderQueuedBytes = leader.getQueuedInputBytes();
-      readyClass = getRows().isFull() ? null : leader.findReadyClass();
       nextRoundNanos = leader.getNextRoundNanos();
+    }
+    boolean hasSplitWork = advanceSplits();
+    WorkClass readyClass =
+        leadership != null && mayStartRun() ? leadership.getLeader().findReadyClass() : null;
+    if (readyClass == null && hasSplitWork) {
+      readyClass = WorkClass.MAINTENANCE;
     }
     if (rows != null) {
       rows.startCheckpointIfNeeded();
@@ -337,17 +382,59 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   /** A leader runs nothing before it has applied an entry of its own term, and so all before it. */
   private void startLeadingIfReady() {
-    if (leadership == null
+    if (splitRole == null
         && electedTerm != 0
         && getRows().hasReachedTerm(electedTerm)
         && partition.areClockBoundsCurrent()) {
-      leadership = new Leadership(electedTerm, this, partition, services);
-      announceLeader();
+      Lineage lineage = Lineage.load(partition.getId(), getRows().getCache());
+      if (lineage.isKnownTo(services.placementSupplier().get())) {
+        splitRole = new SplitRole(electedTerm, this, partition, services, lineage);
+        if (splitRole.getSplits().mayServe()) {
+          leadership = new Leadership(electedTerm, this, partition, services, splitRole);
+        }
+        announceLeader();
+      }
+    }
+  }
+
+  private boolean mayStartRun() {
+    return !getRows().isFull() && !requireNonNull(splitRole).getSplits().throttlesRuns();
+  }
+
+  /** Returns whether another round can take a further step at once. */
+  private boolean advanceSplits() {
+    SplitRole role = splitRole;
+    if (role == null) {
+      return false;
+    }
+    if (role.getJournal().hasOpenEntry()) {
+      role.proposeEntry();
+    }
+    if (!getRows().isFull() && !role.getJournal().isCongested()) {
+      role.getSplits().advance();
+    }
+    if (splitRole == null || role.getSplits().needsTicks()) {
+      nextRoundNanos = eventLoop.getNanoTime() + SPLIT_TICK_NANOS;
+    }
+    if (splitRole != null && role.getJournal().hasOpenEntry()) {
+      role.proposeEntry();
+    }
+    return splitRole != null && role.getSplits().hasWork() && !getRows().isFull();
+  }
+
+  private void closeLeadership() {
+    if (leadership != null) {
+      leadership.close();
+      leadership = null;
+    }
+    if (splitRole != null) {
+      splitRole.close();
+      splitRole = null;
     }
   }
 
   private void announceLeader() {
-    boolean isServing = leadership != null;
+    boolean isServing = splitRole != null;
     runOnLoop(() -> partition.announceLeader(isServing));
   }
 

@@ -12,7 +12,11 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 
-/** What the parts of one leader share. */
+/**
+ * What the parts of one leader share.
+ *
+ * @param placement has the range that this leader owns. A cutover replaces the leader
+ */
 public record LeaderContext(
     int partition,
     Placement placement,
@@ -43,9 +47,24 @@ public record LeaderContext(
               + application().keyTypes().keySet());
     }
     Limits.checkKey("key", key);
-    if (placement.findPartition(key).id() != partition) {
+    if (!ownsKey(key)) {
       throw new IllegalArgumentException("key '" + key + "' is not in partition " + partition);
     }
+  }
+
+  public boolean ownsKey(String key) {
+    return placement.findPartition(key).id() == partition;
+  }
+
+  /** Returns the id of the last child to which this partition has given keys, or 0. */
+  public int getLastChildId() {
+    int lastId = 0;
+    for (Placement.Partition child : placement.partitions()) {
+      if (child.isChildOf(partition) && !child.isPending()) {
+        lastId = Math.max(lastId, child.id());
+      }
+    }
+    return lastId;
   }
 
   /** Sends {@code response} once everything that it may reflect has committed. */

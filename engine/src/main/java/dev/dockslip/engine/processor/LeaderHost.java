@@ -64,13 +64,21 @@ public interface LeaderHost extends CallOwner {
   /** Returns the rows for handler threads, which must not race with the partition's. */
   RowReader getSynchronizedRows();
 
-  /** Returns the node's current placement. Only its replicas differ from earlier ones. */
+  /** Returns the node's current placement. */
   Placement getPlacement();
 
   /** Returns the id of the last forced recovery or restore before this term, or 0. */
   int getRecoveryId();
 
   void setCallsSuspended(boolean areSuspended);
+
+  /**
+   * Returns whether {@code subscriber} must not read {@code stream} yet, because the parent of this
+   * partition has earlier emits or messages of the same keys for it.
+   */
+  default boolean isStreamHeld(String stream, String subscriber) {
+    return false;
+  }
 
   long getNanoTime();
 

@@ -201,7 +201,7 @@ public final class PartitionProcessor {
 
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
-    streams.getOutboxById(route.outboxId()).onResponse(nodeId, response);
+    streams.handleOutboxResponse(route, nodeId, response);
   }
 
   /** Releases the effects of this leader's oldest uncommitted entry. */

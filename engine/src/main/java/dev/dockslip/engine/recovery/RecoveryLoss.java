@@ -107,7 +107,7 @@ public record RecoveryLoss(
         loss.startTime,
         loss.endTime,
         loss.lostMessageCount,
-        outboxes.stream().map(Outbox::describeFlow).toList(),
+        outboxes.stream().flatMap(outbox -> outbox.describeFlows().stream()).toList(),
         received);
   }
 

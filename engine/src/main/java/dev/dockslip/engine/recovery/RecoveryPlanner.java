@@ -103,11 +103,12 @@ final class RecoveryPlanner {
     for (Placement.Partition group : stoppedPartitions) {
       findChosenCopy(group)
           .or(() -> findNewestCopy(group))
+          .or(() -> findEmptySource(group))
           .ifPresent(source -> sourcesByGroup.put(group.id(), source));
     }
     if (!states.isEmpty()
         && (!sourcesByGroup.isEmpty() || !canElectLeader(placement.controlGroup()))) {
-      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, chooseControlSource());
+      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, chooseAnySource(placement.controlGroup()));
     }
     nextPlacement = sourcesByGroup.isEmpty() ? placement : createPlacement(random);
   }
@@ -230,9 +231,25 @@ final class RecoveryPlanner {
                 .thenComparing(held -> group.getTarget().contains(held.nodeId())));
   }
 
-  /** Any node will do, since the placement replaces the group's state. */
-  private NodeCopy chooseControlSource() {
-    Placement.Partition group = placement.controlGroup();
+  /**
+   * A child needs no data if its parent has not cut over, or may have lost that. It is copied
+   * again.
+   */
+  private Optional<NodeCopy> findEmptySource(Placement.Partition group) {
+    Placement.Origin origin = group.origin();
+    if (origin == null || states.isEmpty()) {
+      return Optional.empty();
+    }
+    Placement.Partition parent = placement.getGroup(origin.parentId());
+    return origin.pending()
+            || stoppedPartitions.contains(parent)
+            || parent.getLastRecoveryId() > origin.recoveryId()
+        ? Optional.of(chooseAnySource(group))
+        : Optional.empty();
+  }
+
+  /** For a group that can start empty. The placement replaces the control group's state. */
+  private NodeCopy chooseAnySource(Placement.Partition group) {
     RecoveryMessage.Position none = new RecoveryMessage.Position(0, 0);
     RecoveryMessage.Copy emptyCopy =
         new RecoveryMessage.Copy(group.id(), CopyStatus.NOT_VOTING, none, none, 0, true, List.of());

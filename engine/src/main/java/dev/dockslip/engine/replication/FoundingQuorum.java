@@ -46,7 +46,7 @@ final class FoundingQuorum {
                   own.partitions().size(),
                   own.getReplicaCount(),
                   listFounderIds(own),
-                  offered.partitions().size(),
+                  offered.listFoundingPartitions().size(),
                   offered.getReplicaCount(),
                   listFounderIds(offered)));
     }
@@ -98,6 +98,9 @@ final class FoundingQuorum {
   }
 
   private static List<Set<Integer>> listFounders(Placement placement) {
-    return placement.listGroups().stream().map(group -> Set.copyOf(group.founders())).toList();
+    return placement.listGroups().stream()
+        .filter(group -> group.origin() == null)
+        .map(group -> Set.copyOf(group.founders()))
+        .toList();
   }
 }

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.HardState;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.StateStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * the last recovery of its group.
  *
  * <p>A deleted replica is marked as recovering, and so is every replica that is created later. If
- * the node gets the same group again, it therefore votes only after it has caught up.
+ * the node gets the same group again, it therefore votes only after it has caught up. The exception
+ * is a founder of a split's child: see {@link #canFoundChild}.
  */
 final class LocalReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
@@ -69,7 +72,14 @@ final class LocalReplicas {
 
   /** Follows a change of the placement from {@code previous}. */
   void applyPlacement(Placement previous) {
+    previous.partitions().stream()
+        .filter(group -> host.placement.findPartitionById(group.id()) == null)
+        .forEach(group -> closeLostChild(group.id()));
+    Set<Integer> foundedIds = foundChildren(previous);
     for (Placement.Partition group : previous.listGroups(host.nodeId)) {
+      if (group.origin() != null && host.placement.findPartitionById(group.id()) == null) {
+        continue;
+      }
       Placement.Partition assignment = host.placement.getGroup(group.id());
       PartitionReplica replica = host.replicas.get(group.id());
       if (!assignment.replicas().contains(host.nodeId)) {
@@ -84,7 +94,7 @@ final class LocalReplicas {
         continue;
       }
       if (!host.retainedCopies.containsKey(group.id())) {
-        host.metadata.setRecovering(group.id(), true);
+        host.metadata.setRecovering(group.id(), !foundedIds.contains(group.id()));
         openNewReplica(group.id());
       } else if (findOwnRecovery(group) != null) {
         openNewReplica(group.id());
@@ -146,6 +156,50 @@ final class LocalReplicas {
         .map(Placement.Partition::id)
         .filter(id -> !host.replicas.containsKey(id) || host.replicas.get(id).isRecovering())
         .toList();
+  }
+
+  /** Makes this node a voter of the new children that it can found, and returns their ids. */
+  private Set<Integer> foundChildren(Placement previous) {
+    Set<Integer> foundedIds = new HashSet<>();
+    // A child follows its parent, which may be new too.
+    for (Placement.Partition child : host.placement.partitions()) {
+      Placement.Origin origin = child.origin();
+      if (origin != null
+          && previous.findPartitionById(child.id()) == null
+          && canFoundChild(child, origin)) {
+        host.metadata.putHardState(
+            child.id(),
+            new HardState(
+                Terms.getFirstTerm(origin.recoveryId()),
+                /* votedFor= */ 0,
+                /* recovering= */ false));
+        foundedIds.add(child.id());
+      }
+    }
+    return foundedIds;
+  }
+
+  /**
+   * An empty replica may vote only if it has forgotten nothing. That holds for a child that this
+   * node has never stored, if its replica of the parent shows that its disk is intact.
+   */
+  private boolean canFoundChild(Placement.Partition child, Placement.Origin origin) {
+    return child.founders().contains(host.nodeId)
+        && child.replicas().contains(host.nodeId)
+        && !child.joining().contains(host.nodeId)
+        && child.getLastRecoveryId() == origin.recoveryId()
+        && host.metadata.getHardState(child.id()).equals(HardState.LOST)
+        && !host.metadata.getHardState(origin.parentId()).recovering();
+  }
+
+  /** Closes a child that the new timeline lacks. Its data stays until another child gets its id. */
+  private void closeLostChild(int id) {
+    openings.remove(id);
+    host.retainedCopies.remove(id);
+    if (host.replicas.containsKey(id)) {
+      closeReplica(id);
+    }
+    host.metadata.setRecovering(id, true);
   }
 
   private void openNewReplica(int group) {

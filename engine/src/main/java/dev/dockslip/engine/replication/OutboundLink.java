@@ -345,6 +345,8 @@ final class OutboundLink implements PeerConnections.Handler {
           peerId,
           seen);
       host.replicas.values().forEach(PartitionReplica::startRecovery);
+      // A founder's replica of a new child may not be open yet.
+      host.localGroups.forEach(group -> host.metadata.setRecovering(group.id(), true));
       host.metadata.putLossCause(DataLossCause.ROLLED_BACK);
     }
     if (host.replicas.values().stream().allMatch(PartitionReplica::isRecovering)) {

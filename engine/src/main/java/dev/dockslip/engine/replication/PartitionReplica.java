@@ -497,6 +497,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public long getIndexOnAllVoters() {
+    return raft.getIndexOnAllVoters();
+  }
+
+  @Override
   public List<Integer> listVoters() {
     return raft.getMembership().voters();
   }

@@ -5,6 +5,7 @@ import dev.dockslip.protocol.message.PlacementFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -27,12 +28,17 @@ final class PlacementMerger {
    * the same one and a version that is not lower.
    */
   static Placement mergePlacements(Placement current, Placement offered) {
-    if (!listGroupIds(current).equals(listGroupIds(offered))) {
+    if (!listFoundingIds(current).equals(listFoundingIds(offered))) {
       return offered;
     }
     boolean isNewTimeline = offered.timelineId() != current.timelineId();
+    // The parent of a child that a new timeline lacks has continued with the child's keys.
+    Placement complete = isNewTimeline ? offered : offered.mergeSplitsOf(current);
     Placement chosen =
-        offered.mapGroups(group -> chooseGroup(current.getGroup(group.id()), group, isNewTimeline));
+        complete
+            .mapGroups(group -> chooseGroup(findSameGroup(current, group), group, isNewTimeline))
+            .finishSplitsOf(complete)
+            .finishSplitsOf(current);
     if (isNewTimeline && chosen.equals(offered)) {
       return offered;
     }
@@ -76,7 +82,19 @@ final class PlacementMerger {
     return hasFinishedMove ? current : offered;
   }
 
-  private static List<Integer> listGroupIds(Placement placement) {
-    return placement.partitions().stream().map(Placement.Partition::id).toList();
+  /** Returns what {@code placement} has for {@code group}, or that itself if it is a new child. */
+  private static Placement.Partition findSameGroup(Placement placement, Placement.Partition group) {
+    Placement.Partition known =
+        group.origin() == null
+            ? placement.getGroup(group.id())
+            : placement.findPartitionById(group.id());
+    return known != null
+            && Objects.equals(known.finishSplit().origin(), group.finishSplit().origin())
+        ? known
+        : group;
+  }
+
+  private static List<Integer> listFoundingIds(Placement placement) {
+    return placement.listFoundingPartitions().stream().map(Placement.Partition::id).toList();
   }
 }

@@ -48,6 +48,11 @@ public interface Replica {
   /** Returns the voters of the latest membership in the log. */
   List<Integer> listVoters();
 
+  /**
+   * Returns the last committed index that every voter has durably, or 0 unless this replica leads.
+   */
+  long getIndexOnAllVoters();
+
   /** Returns the current term. */
   long getTerm();
 }

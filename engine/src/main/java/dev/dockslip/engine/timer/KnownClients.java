@@ -351,12 +351,15 @@ public final class KnownClients {
   }
 
   /** Senders that the partition does not know retry for about as long as they were kept waiting. */
+  public static void holdWatermark(PartitionHeader header, long time, long outageMillis) {
+    header.watermarkHoldEndTime =
+        Math.max(header.watermarkHoldEndTime, time + Math.min(outageMillis, EXPIRY_MILLIS));
+  }
+
   private void holdWatermark(long outageMillis) {
     if (graceMillis > 0) {
       heldWatermark = header.inputWatermark;
-      header.watermarkHoldEndTime =
-          Math.max(
-              header.watermarkHoldEndTime, clock.getTime() + Math.min(outageMillis, EXPIRY_MILLIS));
+      holdWatermark(header, clock.getTime(), outageMillis);
       context.journal().markHeaderDirty();
     }
   }

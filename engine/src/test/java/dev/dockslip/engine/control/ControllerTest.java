@@ -515,6 +515,7 @@ final class ControllerTest {
                   (double) runsPerSecond.applyAsLong(group.id()),
                   commitLatencyMicros.applyAsInt(leaderId, group.id()),
                   List.of(),
+                  false,
                   false));
     }
     for (int id : runningIds) {

@@ -119,7 +119,8 @@ final class ControlFormats {
                     .writeString(key.keyType())
                     .writeString(key.key())
                     .writeVarint(key.runsPerSecond()))
-        .writeBoolean(status.callsSuspended());
+        .writeBoolean(status.callsSuspended())
+        .writeBoolean(status.pending());
   }
 
   private static Response.GroupStatus readGroupStatus(ByteReader reader) {
@@ -135,6 +136,7 @@ final class ControlFormats {
         reader.readList(
             source ->
                 new Response.HotKey(source.readString(), source.readString(), source.readVarint())),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 }

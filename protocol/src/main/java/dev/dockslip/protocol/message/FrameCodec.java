@@ -41,6 +41,7 @@ public final class FrameCodec {
             OperatorFormats.ALL,
             WatermarkFormats.ALL,
             RecoveryFormats.ALL,
+            SplitFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

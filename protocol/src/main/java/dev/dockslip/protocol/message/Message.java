@@ -1,4 +1,5 @@
 package dev.dockslip.protocol.message;
 
 /** What a {@link Frame} carries. */
-public sealed interface Message permits Request, Response, PermitMessage, RecoveryMessage {}
+public sealed interface Message
+    permits Request, Response, PermitMessage, RecoveryMessage, SplitMessage {}

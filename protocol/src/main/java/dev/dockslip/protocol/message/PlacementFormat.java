@@ -8,10 +8,13 @@ import dev.dockslip.protocol.Placement;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
-  /** The first format version that stores a timeline id, and the source of each recovery. */
+  /**
+   * The first format version that stores a timeline id, the source of each recovery, and splits.
+   */
   private static final int TIMELINE_FORMAT_VERSION = 4;
 
   private PlacementFormat() {}
@@ -59,6 +62,7 @@ public final class PlacementFormat {
     writePartition(placement.controlGroup(), writer);
     if (placement.formatVersion() >= TIMELINE_FORMAT_VERSION) {
       writer.writeVarint(placement.timelineId());
+      placement.partitions().forEach(partition -> writeOrigin(partition.origin(), writer));
     }
   }
 
@@ -75,7 +79,9 @@ public final class PlacementFormat {
               readPartition(reader));
       return storedVersion < TIMELINE_FORMAT_VERSION
           ? placement
-          : placement.withTimelineId(reader.readVarint());
+          : placement
+              .withTimelineId(reader.readVarint())
+              .mapGroups(group -> readOrigin(group, reader));
     } catch (IllegalArgumentException cause) {
       throw new MalformedDataException("placement is malformed: " + cause.getMessage());
     }
@@ -112,6 +118,24 @@ public final class PlacementFormat {
 
   static List<Integer> readNodeIds(ByteReader reader) {
     return reader.readList(ByteReader::readVarintAsInt);
+  }
+
+  private static void writeOrigin(Placement.@Nullable Origin origin, ByteWriter writer) {
+    writer.writeBoolean(origin != null);
+    if (origin != null) {
+      writer
+          .writeVarint(origin.parentId())
+          .writeVarint(origin.recoveryId())
+          .writeBoolean(origin.pending());
+    }
+  }
+
+  private static Placement.Partition readOrigin(Placement.Partition group, ByteReader reader) {
+    return group.id() == Placement.CONTROL_GROUP_ID || !reader.readBoolean()
+        ? group
+        : group.withOrigin(
+            new Placement.Origin(
+                reader.readVarintAsInt(), reader.readVarintAsInt(), reader.readBoolean()));
   }
 
   private static void writeRecovery(Placement.Recovery recovery, ByteWriter writer) {

@@ -50,6 +50,13 @@ public sealed interface Request extends Message {
   record ChangeMemberState(int nodeId, Placement.MemberState state, long placementVersion)
       implements Request {}
 
+  /**
+   * Starts the split that gives the hashes from {@code firstHash} to the end of their partition's
+   * range to a new partition. Answered like {@link ChangeMemberState}. It counts as applied if a
+   * partition starts at that hash already.
+   */
+  record SplitPartition(long firstHash) implements Request {}
+
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {
     int partition();
@@ -60,6 +67,9 @@ public sealed interface Request extends Message {
     String keyType();
 
     String key();
+
+    /** Returns this request for {@code newPartition}, to which a split has moved the key. */
+    ToKey withPartition(int newPartition);
   }
 
   /** A request about one subscription of an output. */
@@ -252,6 +262,20 @@ public sealed interface Request extends Message {
       @Nullable TraceContext traceContext,
       long submitNanos)
       implements ToKey {
+    @Override
+    public SubmitEvent withPartition(int newPartition) {
+      return new SubmitEvent(
+          newPartition,
+          keyType,
+          key,
+          idempotencyKey,
+          previousIdempotencyKey,
+          payload,
+          maxWaitMillis,
+          traceContext,
+          submitNanos);
+    }
+
     /** Creates a request without a predecessor, trace context or submit time. */
     public SubmitEvent(
         int partition,
@@ -269,7 +293,12 @@ public sealed interface Request extends Message {
    *
    * @param valueName the value state to return, or empty for all of them and the open calls
    */
-  record ReadKey(int partition, String keyType, String key, String valueName) implements ToKey {}
+  record ReadKey(int partition, String keyType, String key, String valueName) implements ToKey {
+    @Override
+    public ReadKey withPartition(int newPartition) {
+      return new ReadKey(newPartition, keyType, key, valueName);
+    }
+  }
 
   /**
    * Reads up to {@code limit} entries of a map state, from {@code firstEntryKey} on, linearizably.
@@ -277,7 +306,12 @@ public sealed interface Request extends Message {
    */
   record ReadMapEntries(
       int partition, String keyType, String key, String mapName, String firstEntryKey, int limit)
-      implements ToKey {}
+      implements ToKey {
+    @Override
+    public ReadMapEntries withPartition(int newPartition) {
+      return new ReadMapEntries(newPartition, keyType, key, mapName, firstEntryKey, limit);
+    }
+  }
 
   /**
    * Reads up to {@code limit} of a key's records, newest first. Answered by {@link
@@ -287,7 +321,12 @@ public sealed interface Request extends Message {
    */
   record ReadJournal(
       int partition, String keyType, String key, byte[] pageToken, int limit, boolean forReplay)
-      implements ToKey {}
+      implements ToKey {
+    @Override
+    public ReadJournal withPartition(int newPartition) {
+      return new ReadJournal(newPartition, keyType, key, pageToken, limit, forReplay);
+    }
+  }
 
   /** Lists up to {@code limit} keys with recent records. Answered by {@link Response.Keys}. */
   record ListRecentKeys(int partition, int limit) implements ToPartition {}
@@ -310,7 +349,13 @@ public sealed interface Request extends Message {
       long invocationId,
       long commandId,
       long expectedVersion)
-      implements ToKey {}
+      implements ToKey {
+    @Override
+    public ControlKey withPartition(int newPartition) {
+      return new ControlKey(
+          newPartition, keyType, key, action, invocationId, commandId, expectedVersion);
+    }
+  }
 
   /** The commands of {@link ControlKey}. */
   enum KeyAction {
@@ -341,13 +386,23 @@ public sealed interface Request extends Message {
    */
   record ResolveCall(
       int partition, String keyType, String key, String callId, int refusalStatus, byte[] body)
-      implements ToKey {}
+      implements ToKey {
+    @Override
+    public ResolveCall withPartition(int newPartition) {
+      return new ResolveCall(newPartition, keyType, key, callId, refusalStatus, body);
+    }
+  }
 
   /**
    * Stops the attempts of a call, so that it can be resolved. Answered by {@link
    * Response.CallStopped}, or by {@code CONFLICT} if the call has a result.
    */
-  record StopCall(int partition, String keyType, String key, String callId) implements ToKey {}
+  record StopCall(int partition, String keyType, String key, String callId) implements ToKey {
+    @Override
+    public StopCall withPartition(int newPartition) {
+      return new StopCall(newPartition, keyType, key, callId);
+    }
+  }
 
   /**
    * Lists the unresolved calls, and the others that have been open for {@code minAgeMillis}.
@@ -371,7 +426,12 @@ public sealed interface Request extends Message {
    * @param commandId as in {@link ControlKey}, and the same in every page
    */
   record PurgeInbox(int partition, String keyType, String key, long commandId, byte[] pageToken)
-      implements Purge, ToKey {}
+      implements Purge, ToKey {
+    @Override
+    public PurgeInbox withPartition(int newPartition) {
+      return new PurgeInbox(newPartition, keyType, key, commandId, pageToken);
+    }
+  }
 
   /**
    * Deletes the dead letters of {@code keyType}, or of all if it is empty, with {@code errorText}.

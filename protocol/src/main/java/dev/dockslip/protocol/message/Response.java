@@ -40,7 +40,8 @@ public sealed interface Response extends Message {
   }
 
   /**
-   * The cluster as one node sees it.
+   * The cluster as one node sees it. As a notification, it tells every connection of a finished
+   * split, before any answer of the parent that follows its cutover.
    *
    * @param leaders one element per partition that the node replicates
    */
@@ -117,6 +118,15 @@ public sealed interface Response extends Message {
    */
   record InputsCompleted(int partition, String producer, List<InputResult> results)
       implements Response {}
+
+  /**
+   * Answers an outbox's batch. The outbox may match it to any of its attempts.
+   *
+   * @param position the last one that the partition has consumed
+   * @param lastChildId that of the partition's latest split, or 0. It has skipped the messages for
+   *     the keys of its children
+   */
+  record MessagesAccepted(long position, int lastChildId) implements Response {}
 
   /** The outcome of a single event, with the {@code detail} of an {@link InputResult}. */
   record Submitted(InputResult.Status status, byte[] detail) implements Response {}
@@ -304,9 +314,18 @@ public sealed interface Response extends Message {
   /** A node's question to all others, while it holds calls that require archived intents. */
   record ArchiveQuery(long instanceId, long round) implements Response {}
 
-  /** The answer to an {@link ArchiveQuery}, with the partitions that the node leads. */
+  /**
+   * The answer to an {@link ArchiveQuery}, with the partitions that the node leads.
+   *
+   * @param partitionCount that of the node's placement, which may have more splits than the
+   *     sender's
+   */
   record ArchiveProgress(
-      long instanceId, long round, long timelineId, List<ArchivePosition> positions)
+      long instanceId,
+      long round,
+      long timelineId,
+      int partitionCount,
+      List<ArchivePosition> positions)
       implements Response {}
 
   /** How far a partition has committed its log, and how far it has archived it. */
@@ -368,6 +387,7 @@ public sealed interface Response extends Message {
    * @param commitLatencyMicros the recent mean time from the arrival of a batch until its commit,
    *     or 0 if there was too little input
    * @param callsSuspended whether calls wait for an operator after a forced recovery or a restore
+   * @param pending whether this is the child of a split, and has not been activated
    */
   record GroupStatus(
       int group,
@@ -379,7 +399,8 @@ public sealed interface Response extends Message {
       double runsPerSecond,
       long commitLatencyMicros,
       List<HotKey> hotKeys,
-      boolean callsSuspended) {}
+      boolean callsSuspended,
+      boolean pending) {}
 
   /** A key's recent rate of handler runs, estimated from a sample. */
   record HotKey(String keyType, String key, long runsPerSecond) {}

@@ -35,12 +35,14 @@ final class ResponseFormats {
                       .writeLong(progress.instanceId())
                       .writeVarint(progress.round())
                       .writeVarint(progress.timelineId())
+                      .writeVarint(progress.partitionCount())
                       .writeList(progress.positions(), ResponseFormats::writeArchivePosition),
               reader ->
                   new Response.ArchiveProgress(
                       reader.readLong(),
                       reader.readVarint(),
                       reader.readVarint(),
+                      reader.readVarintAsInt(),
                       reader.readList(ResponseFormats::readArchivePosition))),
           new MessageFormat<>(
               129,

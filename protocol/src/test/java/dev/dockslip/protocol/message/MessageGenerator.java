@@ -111,13 +111,15 @@ final class MessageGenerator {
   private Placement.Partition createPartition(int id) {
     Placement.Partition other = (Placement.Partition) createRecord(Placement.Partition.class);
     return new Placement.Partition(
-        id,
-        other.firstHash(),
-        other.replicas(),
-        other.joining(),
-        other.leaving(),
-        other.generation(),
-        other.founders());
+            id,
+            other.firstHash(),
+            other.replicas(),
+            other.joining(),
+            other.leaving(),
+            other.generation(),
+            other.founders())
+        .withOrigin(
+            id == Placement.CONTROL_GROUP_ID || random.nextBoolean() ? null : other.origin());
   }
 
   private long createLong() {

@@ -12,6 +12,8 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Json;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,12 +46,17 @@ final class SubscriptionRequest {
 
   private record EmitPage(List<Emitted<Object>> emits, String cursor) {}
 
+  private final ApiContext context;
   private final ApiRequest request;
   private final Placement placement;
   private final ManualConsumer<byte[]> consumer;
   private final CursorToken token;
 
+  /** Those of the request's cursor, with the children that it has not seen yet. */
+  private SortedMap<Integer, CursorToken.Position> positions = new TreeMap<>();
+
   SubscriptionRequest(ApiContext context, ApiRequest request) {
+    this.context = context;
     this.request = request;
     Output<byte[]> output = new Output<>(context.getOutputName(request), Codec.bytes());
     String subscription = request.getParameter("subscription");
@@ -63,7 +70,7 @@ final class SubscriptionRequest {
     ClaimBody claim =
         body.length == 0 ? new ClaimBody(null, null) : Json.decode(body, ClaimBody.class);
     SortedMap<Integer, Cursor> stored =
-        claim.cursor() == null ? new TreeMap<>() : token.decodeCursors(claim.cursor());
+        claim.cursor() == null ? new TreeMap<>() : decodeCursors(claim.cursor());
     SortedMap<Integer, Cursor> cursors = Collections.synchronizedSortedMap(new TreeMap<>());
     List<CompletableFuture<Void>> claims = new ArrayList<>();
     for (int partition : selectPartitions(claim, stored)) {
@@ -79,7 +86,12 @@ final class SubscriptionRequest {
                   }));
     }
     return ApiContext.joinCommands(claims)
-        .thenApply(_ -> ApiResponse.ofJson(new CursorBody(token.encodeCursors(cursors))));
+        .thenCompose(
+            _ ->
+                hasMissedSplit()
+                    ? new SubscriptionRequest(context, request).claimPartitions(body)
+                    : CompletableFuture.completedFuture(
+                        ApiResponse.ofJson(new CursorBody(encodeCursors(cursors)))));
   }
 
   /**
@@ -137,7 +149,44 @@ final class SubscriptionRequest {
     if (cursor == null) {
       throw new IllegalArgumentException("field 'cursor' is missing");
     }
-    return token.decodeCursors(cursor);
+    return decodeCursors(cursor);
+  }
+
+  private SortedMap<Integer, Cursor> decodeCursors(String cursor) {
+    positions = token.decodePositions(cursor);
+    for (int partition : positions.keySet()) {
+      if (placement.findPartitionById(partition) == null) {
+        throw new Problem(
+            ProblemType.UNAVAILABLE,
+            "the cursor has partition %d, which this node does not know. Retry if a split has just created it; after a restore, claim without a cursor"
+                .formatted(partition));
+      }
+    }
+    CursorToken.addChildren(positions, placement);
+    SortedMap<Integer, Cursor> cursors = new TreeMap<>();
+    positions.forEach((partition, position) -> cursors.put(partition, position.cursor()));
+    return cursors;
+  }
+
+  private String encodeCursors(SortedMap<Integer, Cursor> cursors) {
+    SortedMap<Integer, CursorToken.Position> next = new TreeMap<>();
+    cursors.forEach(
+        (partition, cursor) -> {
+          CursorToken.Position known = positions.get(partition);
+          int lastChildId =
+              known != null
+                  ? known.lastChildId()
+                  : placement.listChildren(partition).stream()
+                      .mapToInt(Placement.Partition::id)
+                      .max()
+                      .orElse(0);
+          next.put(partition, new CursorToken.Position(cursor, lastChildId));
+        });
+    return token.encodePositions(next);
+  }
+
+  private boolean hasMissedSplit() {
+    return context.getClient().getPlacement().partitions().size() > placement.partitions().size();
   }
 
   /** Adds the batches of {@code partitions} to {@code page}, until they reach {@code freeBytes}. */
@@ -187,8 +236,11 @@ final class SubscriptionRequest {
         .toList();
   }
 
-  /** Dropping the other answers loses nothing, because their cursors do not advance. */
-  private static CompletableFuture<List<EmitBatch<byte[]>>> selectFirstEmits(
+  /**
+   * Dropping the other answers loses nothing, because their cursors do not advance. A split ends
+   * the wait, so that the next fetch reads the child too.
+   */
+  private CompletableFuture<List<EmitBatch<byte[]>>> selectFirstEmits(
       List<CompletableFuture<EmitBatch<byte[]>>> fetches) {
     CompletableFuture<List<EmitBatch<byte[]>>> first = new CompletableFuture<>();
     List<CompletableFuture<Boolean>> attempts =
@@ -199,7 +251,8 @@ final class SubscriptionRequest {
                         (batch, failure) ->
                             failure != null
                                 ? first.completeExceptionally(failure)
-                                : !batch.emits().isEmpty() && first.complete(List.of(batch))))
+                                : (!batch.emits().isEmpty() || hasMissedSplit())
+                                    && first.complete(List.of(batch))))
             .toList();
     var _ = ApiContext.collectResults(attempts).thenRun(() -> first.complete(List.of()));
     return first;
@@ -222,6 +275,6 @@ final class SubscriptionRequest {
                 emit.traceContext()));
       }
     }
-    return new EmitPage(emits, token.encodeCursors(next));
+    return new EmitPage(emits, encodeCursors(next));
   }
 }

@@ -73,6 +73,9 @@ final class StatusCommand extends AdminCommand {
             + underReplicatedIds
             + (hasControlGroup ? " and the control group" : ""));
     lines.add("Moving partitions: " + result.movingPartitions());
+    if (!result.pendingPartitions().isEmpty()) {
+      lines.add("Partitions being split off: " + result.pendingPartitions());
+    }
     if (!result.partitionsWithCallsSuspended().isEmpty()) {
       lines.add(
           "Partitions that make no calls until 'enable-calls': "

@@ -8,7 +8,9 @@ import dev.dockslip.client.Emitted;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -74,6 +76,8 @@ final class TailCommand extends AdminCommand {
               /* lastSequence= */ END_OF_OUTPUT,
               client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO)));
     }
+    Set<Integer> knownIds = new HashSet<>();
+    placement.partitions().forEach(partition -> knownIds.add(partition.id()));
     // System.out hides a closed pipe until it is asked.
     while (remainingCount > 0 && !System.out.checkError()) {
       Read read = takeRead();
@@ -83,6 +87,15 @@ final class TailCommand extends AdminCommand {
               read.partition(),
               page.getLastSequence(),
               client.peekNextEmits(source, read.partition(), page, MAX_WAIT)));
+      for (Placement.Partition child : client.getPlacement().listChildren(read.partition())) {
+        if (knownIds.add(child.id())) {
+          enqueueWhenDone(
+              new Read(
+                  child.id(),
+                  /* lastSequence= */ 0,
+                  client.peekEmits(source, child.id(), /* afterSequence= */ 0, Duration.ZERO)));
+        }
+      }
       if (page.previousSequence() > read.lastSequence()) {
         output.printProgress(
             "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"

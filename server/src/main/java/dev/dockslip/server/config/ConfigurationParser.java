@@ -25,7 +25,7 @@ final class ConfigurationParser {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
   private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
   private static final int DEFAULT_REPLICA_COUNT = 3;
-  private static final int MAX_PARTITION_COUNT = 4096;
+  private static final int MAX_PARTITION_COUNT = Placement.MAX_PARTITION_COUNT;
   private static final int MAX_NODE_ID = 9999;
   private static final int MAX_WORKER_THREAD_COUNT = 512;
   private static final long MEBIBYTE = 1 << 20;
@@ -102,7 +102,9 @@ final class ConfigurationParser {
             .orElse(defaults.seeds()),
         reader.readDuration(
             "cluster.dead-node-timeout", Duration.ofSeconds(3), defaults.deadNodeTimeout()),
-        reader.readDuration("cluster.rebalance-delay", Duration.ZERO, defaults.rebalanceDelay()));
+        reader.readDuration("cluster.rebalance-delay", Duration.ZERO, defaults.rebalanceDelay()),
+        defaults.maxFormatVersion(),
+        /* allowsSplits= */ false);
   }
 
   private Placement parsePlacement(boolean isFounding) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The state of every node and partition, including those that do not answer.
  *
  * @param underReplicatedPartitions can include {@link Placement#CONTROL_GROUP_ID}
+ * @param pendingPartitions the children of splits that are still copying their rows
  * @param pausedKeyCount of the partitions that serve
  */
 public record ClusterReport(
@@ -33,6 +34,7 @@ public record ClusterReport(
     List<PartitionReport> partitions,
     List<Integer> underReplicatedPartitions,
     List<Integer> movingPartitions,
+    List<Integer> pendingPartitions,
     List<Integer> partitionsWithCallsSuspended,
     List<Response.HotKey> hotKeys,
     List<ServiceSample> services,
@@ -96,6 +98,7 @@ public record ClusterReport(
             .map(group -> group.assignment().id())
             .toList(),
         listIds(cluster, group -> group.assignment().isMoving()),
+        cluster.pendingPartitions(),
         listIds(cluster, group -> group.status() != null && group.status().callsSuspended()),
         cluster.hotKeys(),
         services,

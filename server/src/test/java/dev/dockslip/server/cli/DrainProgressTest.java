@@ -66,6 +66,7 @@ class DrainProgressTest {
         List.of(
             new ClusterStatus.GroupState(moving, 1, null, true),
             new ClusterStatus.GroupState(control, 1, null, false)),
+        List.of(),
         List.of());
   }
 }

@@ -52,7 +52,7 @@ final class HealthMonitor {
     placement = cluster.findNewestPlacement();
     for (Placement.Partition partition : placement.partitions()) {
       int id = partition.id();
-      if (partition.isMoving() || !partition.equals(previous.getGroup(id))) {
+      if (partition.isMoving() || !partition.equals(previous.findPartitionById(id))) {
         electionPeriodEndsNanos.remove(id);
       }
       if (isReady) {
@@ -70,6 +70,10 @@ final class HealthMonitor {
 
   List<Placement.Partition> listMovingGroups() {
     return placement.listGroups().stream().filter(Placement.Partition::isMoving).toList();
+  }
+
+  List<Placement.Partition> listPendingPartitions() {
+    return placement.partitions().stream().filter(Placement.Partition::isPending).toList();
   }
 
   long getHealthySinceNanos() {

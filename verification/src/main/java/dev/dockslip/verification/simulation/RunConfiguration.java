@@ -42,11 +42,18 @@ record RunConfiguration(
   /** Sparse and unordered, so that code which takes an id for an index fails. */
   private static final List<Integer> PARTITION_IDS = List.of(40_000, 7, 65_534, 0, 301);
 
-  static RunConfiguration draw(Simulator simulator) {
+  /** Leaves ids for the children of splits. */
+  private static final List<Integer> PARTITION_IDS_BEFORE_SPLITS =
+      List.of(40_000, 7, 65_500, 0, 301);
+
+  static RunConfiguration draw(Simulator simulator, boolean hasSplits) {
     double faultShare = simulator.drawElement(List.of(0.1, 0.25, 0.25, 0.5, 1.0));
     boolean hasLargeSteps = simulator.drawChance(0.6);
     return new RunConfiguration(
-        drawCluster(simulator, drawLimits(simulator, hasLargeSteps)),
+        drawCluster(
+            simulator,
+            drawLimits(simulator, hasLargeSteps),
+            hasSplits ? PARTITION_IDS_BEFORE_SPLITS : PARTITION_IDS),
         new ServicePolicy(
                 Duration.ofMillis(300),
                 Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
@@ -85,7 +92,8 @@ record RunConfiguration(
     return simulator.drawChance(0.25) ? smallLimit : usualLimit;
   }
 
-  private static ClusterConfiguration drawCluster(Simulator simulator, EngineLimits limits) {
+  private static ClusterConfiguration drawCluster(
+      Simulator simulator, EngineLimits limits, List<Integer> partitionIds) {
     int replicaCount = simulator.drawElement(List.of(1, 3, 3, 3, 3, 3, 5, 5));
     int segmentBytes = simulator.drawElement(List.of(4 << 10, 16 << 10, 64 << 10));
     return new ClusterConfiguration(
@@ -96,7 +104,7 @@ record RunConfiguration(
             Duration.ofSeconds(simulator.drawElement(List.of(3, 120))),
             Duration.ofMillis(simulator.drawElement(List.of(0, 2_000, 15_000)))),
         replicaCount,
-        PARTITION_IDS.subList(0, simulator.drawElement(List.of(1, 2, 2, 3, 3, 5))),
+        partitionIds.subList(0, simulator.drawElement(List.of(1, 2, 2, 3, 3, 5))),
         new NodeSettings(
             simulator.drawElement(List.of(8L << 10, 128L << 10, 1L << 20, 64L << 20)),
             simulator.drawElement(List.of(1L << 10, 4L << 20, 4L << 20)),

@@ -72,6 +72,7 @@ public final class Simulation {
       Duration.ofMillis(ScriptGenerator.MAX_NEAR_DELAY_MILLIS + 5_200);
 
   private final Simulator simulator;
+  private final boolean hasSplits;
   private final RunConfiguration configuration;
   private final History history = new History();
   private final ScriptGenerator scripts;
@@ -80,9 +81,10 @@ public final class Simulation {
   private final FaultInjector faults;
   private final HealthMonitor health;
 
-  private Simulation(Simulator simulator) {
+  private Simulation(Simulator simulator, boolean hasSplits) {
     this.simulator = simulator;
-    configuration = RunConfiguration.draw(simulator);
+    this.hasSplits = hasSplits;
+    configuration = RunConfiguration.draw(simulator, hasSplits);
     simulator.trace("simulation", configuration::toString);
     List<KeyId> keys = ScriptedApplication.createKeys(configuration.keyCount());
     scripts = new ScriptGenerator(simulator.getRandom(), keys, configuration.hasLargeSteps());
@@ -101,7 +103,8 @@ public final class Simulation {
         new Workload(
             new WorkloadContext(cluster, application, scripts, keys, history),
             services,
-            configuration.eventsPerSecond());
+            configuration.eventsPerSecond(),
+            hasSplits);
     faults =
         new FaultInjector(
             cluster,
@@ -114,23 +117,27 @@ public final class Simulation {
             configuration.meanFaultIntervalMillis());
   }
 
-  /** Runs {@code seed}, and passes its trace to {@code traceSink} unless that is null. */
+  /**
+   * Runs {@code seed}, and passes its trace to {@code traceSink} unless that is null. The runs of
+   * odd seeds split partitions.
+   */
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    boolean hasSplits = seed % 2 != 0;
     Simulator simulator = new Simulator(seed, traceSink);
-    List<Violation> violations = new ArrayList<>(new Simulation(simulator).run());
+    List<Violation> violations = new ArrayList<>(new Simulation(simulator, hasSplits).run());
     SortedMap<String, Long> counters = new TreeMap<>(simulator.getCounters());
     if (seed % RECOVERY_SEED_INTERVAL == 0) {
       Simulator recoverySimulator = new Simulator(seed, traceSink);
-      ClusterConfiguration cluster = RunConfiguration.draw(recoverySimulator).cluster();
-      violations.addAll(new RecoverySimulation(recoverySimulator, cluster).runLosses());
+      ClusterConfiguration cluster = RunConfiguration.draw(recoverySimulator, hasSplits).cluster();
+      violations.addAll(new RecoverySimulation(recoverySimulator, cluster, hasSplits).runLosses());
       recoverySimulator
           .getCounters()
           .forEach((name, count) -> counters.merge(name, count, Long::sum));
     }
     if (seed % RECOVERY_SEED_INTERVAL == 1) {
       Simulator restoreSimulator = new Simulator(seed, traceSink);
-      ClusterConfiguration cluster = RunConfiguration.draw(restoreSimulator).cluster();
-      violations.addAll(new RestoreSimulation(restoreSimulator, cluster).runRestores());
+      ClusterConfiguration cluster = RunConfiguration.draw(restoreSimulator, hasSplits).cluster();
+      violations.addAll(new RestoreSimulation(restoreSimulator, cluster, hasSplits).runRestores());
       restoreSimulator
           .getCounters()
           .forEach((name, count) -> counters.merge(name, count, Long::sum));
@@ -141,6 +148,9 @@ public final class Simulation {
   private List<Violation> run() {
     LeaseMonitor leases = new LeaseMonitor(cluster);
     faults.start();
+    if (hasSplits) {
+      faults.startSplits();
+    }
     simulator.runFor(configuration.faultDuration());
     faults.heal();
     String unfinishedWork = recoverAndDrain();
@@ -191,6 +201,9 @@ public final class Simulation {
     }
     pollUntil(() -> false, HEALTHY_LOAD_DURATION);
     workload.stopLoad();
+    if (hasSplits && !pollUntil(() -> health.listPendingPartitions().isEmpty(), DRAIN_TIMEOUT)) {
+      return "splits do not finish: " + health.listPendingPartitions();
+    }
     if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
       return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
     }

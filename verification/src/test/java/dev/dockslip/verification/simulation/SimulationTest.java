@@ -23,7 +23,9 @@ final class SimulationTest {
   private static final long[] REGRESSION_SEEDS = {1_014_597, 1_044_527, 1_099_884};
 
   /** Seeds that remove a node. Only about 3% do, so the consecutive ones may include none. */
-  private static final long[] REMOVAL_SEEDS = {110, 122, 166, 196, 211, 257, 294, 308};
+  private static final long[] REMOVAL_SEEDS = {
+    110, 120, 122, 166, 168, 185, 196, 198, 211, 257, 294, 308
+  };
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachEveryFault() {
@@ -64,11 +66,13 @@ final class SimulationTest {
             "recovery.forced_recoveries",
             "recovery.full_restores",
             "recovery.partial_restores",
+            "restore.active_children",
             "restore.cuts_moved_back",
             "restore.earlier_points",
             "restore.latest_points",
             "restore.repeated_steps",
             "operator.stop",
+            "split.cutovers_under_faults",
             "storage.cold_main_rows",
             "storage.cold_value_rows",
             "storage.partitions_deleted",

@@ -35,6 +35,7 @@ public final class FaultInjector {
   private final MembershipFaults membershipFaults;
   private final List<SimulatedNode> skewableNodes;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private Runnable stopSplits = () -> {};
   private long faultFreeUntilNanos;
   private boolean isHealed;
 
@@ -68,8 +69,14 @@ public final class FaultInjector {
     scheduleFault();
   }
 
+  /** Also splits partitions until {@link #heal}. */
+  public void startSplits() {
+    stopSplits = SplitOperator.start(cluster, this::injectFault);
+  }
+
   /** Ends every fault, and starts no more. */
   public void heal() {
+    stopSplits.run();
     isHealed = true;
     simulator.trace("faults", () -> "heal");
     List.copyOf(pendingRepairs).forEach(this::runRepair);
@@ -100,7 +107,7 @@ public final class FaultInjector {
   }
 
   private void injectFault(SimulatedNode node) {
-    if (isHealed) {
+    if (isHealed || enabledTypes.isEmpty() || simulator.getNowNanos() < faultFreeUntilNanos) {
       return;
     }
     FaultType type = simulator.drawElement(enabledTypes);

@@ -410,7 +410,8 @@ public final class SimulatedNode {
                 seeds,
                 clusterSettings.deadNodeTimeout(),
                 clusterSettings.rebalanceDelay(),
-                maxFormatVersion),
+                maxFormatVersion,
+                clusterSettings.allowsSplits()),
             environment);
     node = newNode;
     newNode.start();

@@ -187,10 +187,13 @@ final class MajorityLoss {
 
   private boolean hasNoMovesSince(Backup backup) {
     Placement placement = cluster.findNewestPlacement();
-    return backup.placement().listGroups().stream()
-        .allMatch(
-            group ->
-                !group.isMoving()
-                    && placement.getGroup(group.id()).generation() == group.generation());
+    Map<Integer, Integer> generations = new HashMap<>();
+    backup
+        .placement()
+        .listGroups()
+        .forEach(group -> generations.put(group.id(), group.generation()));
+    return backup.placement().listGroups().stream().noneMatch(Placement.Partition::isMoving)
+        && placement.listGroups().stream()
+            .allMatch(group -> group.generation() == generations.getOrDefault(group.id(), 0));
   }
 }

@@ -25,9 +25,9 @@ final class RecoveryHistory {
 
   private Set<Integer> suspendedPartitions = Set.of();
 
-  void recordAcknowledgement(String event, int partition, String invocationId) {
+  void recordAcknowledgement(String event, String idScope, String invocationId) {
     retainedEvents.add(event);
-    checkId("invocation id " + invocationId + " of partition " + partition, event);
+    checkId("invocation id " + invocationId + " of " + idScope, event);
   }
 
   void recordCall(String event, int partition, String callId) {

@@ -8,6 +8,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
 import dev.dockslip.verification.simulation.fault.FaultType;
+import dev.dockslip.verification.simulation.fault.SplitOperator;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -52,10 +53,13 @@ public final class RecoverySimulation {
   private final SimulatedCluster cluster;
   private final MajorityLoss majorityLoss;
   private final boolean hasArchive;
+  private final boolean hasSplits;
 
-  public RecoverySimulation(Simulator simulator, ClusterConfiguration configuration) {
+  public RecoverySimulation(
+      Simulator simulator, ClusterConfiguration configuration, boolean hasSplits) {
+    this.hasSplits = hasSplits;
     this.simulator = simulator;
-    workload = new RecoveryWorkload(simulator, history);
+    workload = new RecoveryWorkload(simulator, history, hasSplits);
     hasArchive = simulator.drawChance(0.4);
     // A short handler timeout would pause keys, which nobody resumes in this run.
     cluster =
@@ -78,7 +82,9 @@ public final class RecoverySimulation {
         checkEffects(client);
         if (lossCount < LOSS_COUNT) {
           majorityLoss.takeBackup(LOAD_DURATION);
+          Runnable stopSplits = hasSplits ? SplitOperator.start(cluster, _ -> {}) : () -> {};
           runLoad(client);
+          stopSplits.run();
           process.kill();
           majorityLoss.loseData(hasArchive);
         }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.split.ImportProgress;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
@@ -66,9 +68,12 @@ public final class RestoreSimulation {
   private final RestoreHistory history = new RestoreHistory();
   private final RestoreOperator operator;
   private final List<SourceProducer> producers;
+  private final boolean hasSplits;
   private SimulatedCluster cluster;
 
-  public RestoreSimulation(Simulator simulator, ClusterConfiguration configuration) {
+  public RestoreSimulation(
+      Simulator simulator, ClusterConfiguration configuration, boolean hasSplits) {
+    this.hasSplits = hasSplits;
     this.simulator = simulator;
     SimulatedArchive archive = SimulatedArchive.createEmpty(simulator);
     store = archive.store();
@@ -120,7 +125,7 @@ public final class RestoreSimulation {
 
   private void waitUntilArchived() throws TimeoutException {
     DockslipClient client = connectClient();
-    for (Placement.Partition partition : cluster.getPlacement().partitions()) {
+    for (Placement.Partition partition : client.getPlacement().partitions()) {
       long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
       Response.ArchiveStatus status;
       do {
@@ -144,6 +149,9 @@ public final class RestoreSimulation {
             FAULT_TYPES.stream().filter(_ -> simulator.drawChance(0.4)).toList(),
             /* meanIntervalMillis= */ 1_000);
     faults.start();
+    if (hasSplits) {
+      faults.startSplits();
+    }
     simulator.runFor(Duration.ofNanos(simulator.drawNanos(1_500, 4_000)));
     if (simulator.drawChance(0.3)) {
       operator.expireObjects(openArchive(), startTime);
@@ -178,6 +186,13 @@ public final class RestoreSimulation {
     if (time == null
         && plan.partitions().stream().anyMatch(partition -> partition.omittedEntryCount() > 0)) {
       simulator.incrementCounter("restore.cuts_moved_back");
+    }
+    for (PartitionPlan partition : plan.partitions()) {
+      ImportProgress progress = partition.point().summary().getImportProgress();
+      if (progress.batchCount() > 0) {
+        simulator.incrementCounter(
+            progress.isActive() ? "restore.active_children" : "restore.inactive_children");
+      }
     }
     int nodeCount = simulator.drawElement(List.of(1, 3, 4, 6));
     cluster = cluster.createSuccessor(nodeCount, Math.min(3, nodeCount));

@@ -37,10 +37,12 @@ final class IdempotentSender {
   private final Simulator simulator;
   private final SimulatedProcess process;
   private final Network network;
+  private final boolean hasSplits;
   private int eventCount;
   private int pendingCount;
 
-  IdempotentSender(WorkloadContext context) {
+  IdempotentSender(WorkloadContext context, boolean hasSplits) {
+    this.hasSplits = hasSplits;
     this.context = context;
     this.simulator = context.getSimulator();
     this.process = new SimulatedProcess(simulator, HOST);
@@ -65,6 +67,7 @@ final class IdempotentSender {
 
   private final class Attempt implements ConnectionListener {
     private final SubmittedEvent event;
+    private int partitionId;
     private boolean isAnswered;
 
     Attempt(SubmittedEvent event) {
@@ -75,6 +78,7 @@ final class IdempotentSender {
       KeyId key = event.getKey();
       Placement placement = context.cluster().findNewestPlacement();
       Placement.Partition partition = placement.findPartition(key.key());
+      partitionId = partition.id();
       Placement.Member replica =
           requireNonNull(placement.findMember(simulator.drawElement(partition.replicas())));
       Request request =
@@ -100,7 +104,9 @@ final class IdempotentSender {
       if (frame.message() instanceof Response.Submitted submitted) {
         recordOutcome(submitted);
       } else if (!(frame.message() instanceof Response.Failure failure
-          && (failure.code() == ErrorCode.NOT_LEADER || failure.code() == ErrorCode.OVERLOADED))) {
+          && (failure.code() == ErrorCode.NOT_LEADER
+              || failure.code() == ErrorCode.OVERLOADED
+              || isOutdatedBySplit(failure)))) {
         context.history().clientErrors.add(event + " was answered by " + frame.message());
       }
     }
@@ -110,6 +116,11 @@ final class IdempotentSender {
       if (!isAnswered) {
         process.schedule(simulator.drawNanos(20, 500), () -> new Attempt(event).start());
       }
+    }
+
+    /** Unlike the client library, an attempt ignores the node's notification of a split. */
+    private boolean isOutdatedBySplit(Response.Failure failure) {
+      return hasSplits && failure.message().endsWith("is not in partition " + partitionId);
     }
 
     private void recordOutcome(Response.Submitted submitted) {

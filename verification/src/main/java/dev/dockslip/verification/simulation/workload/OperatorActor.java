@@ -62,7 +62,7 @@ final class OperatorActor {
   /** Returns whether every partition has reported an empty backlog since the last activity. */
   boolean isDrained() {
     long lastActivityNanos = context.getLastActivityNanos();
-    return context.cluster().getPlacement().partitions().stream()
+    return context.cluster().findNewestPlacement().partitions().stream()
         .allMatch(partition -> drainedNanos.getOrDefault(partition.id(), -1L) > lastActivityNanos);
   }
 
@@ -91,8 +91,7 @@ final class OperatorActor {
       await(getAdmin().listOpenCalls(MIN_STOPPED_CALL_AGE, LIST_LIMIT), this::stopRandomCall);
     }
     if (isLoadStopped) {
-      context
-          .cluster()
+      requireNonNull(client)
           .getPlacement()
           .partitions()
           .forEach(partition -> readStatus(partition.id()));

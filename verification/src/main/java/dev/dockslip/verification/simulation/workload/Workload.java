@@ -27,7 +27,8 @@ public final class Workload {
   private final OperatorActor operator;
   private boolean isLoadStopped;
 
-  public Workload(WorkloadContext context, SimulatedServices services, int eventsPerSecond) {
+  public Workload(
+      WorkloadContext context, SimulatedServices services, int eventsPerSecond, boolean hasSplits) {
     this.context = context;
     this.simulator = context.getSimulator();
     this.services = services;
@@ -36,7 +37,7 @@ public final class Workload {
     producers.add(
         new ProducerActor(
             context, "p2", simulator.drawElement(List.of(ProducerActor.Mode.values()))));
-    sender = new IdempotentSender(context);
+    sender = new IdempotentSender(context, hasSplits);
     consumers = new Consumers(context);
     reader = new ReaderActor(context);
     operator = new OperatorActor(context);

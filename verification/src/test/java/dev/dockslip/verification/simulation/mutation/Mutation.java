@@ -141,10 +141,10 @@ enum Mutation {
       "RecoveryCompletes"),
   CUT_IGNORES_UNSENT_MESSAGES(
       Rewrite.replaceResult(
-          "archive.restore.CutRules.findViolation", "lastSequence", Long.MAX_VALUE),
+          "archive.restore.CutRules.findUnsentMessage", "lastSequence", Long.MAX_VALUE),
       "ConsistentPrefix"),
   CUT_IGNORES_LOST_MESSAGES(
-      Rewrite.replaceResult("archive.restore.CutRules.findViolation", "acknowledgedSequence", 0L),
+      Rewrite.replaceResult("archive.restore.CutRules.findUnreceivedMessage", "longValue", 0L),
       "ConsistentPrefix"),
   LOST_INTERVAL_IGNORES_CUT(
       Rewrite.skip("archive.restore.StreamCursor.moveBack", "PUTFIELD completeTimeMillis"),

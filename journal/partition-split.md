@@ -2,7 +2,7 @@
 
 Splits were built twice. The first version never reached main; its figures are marked *first version*.
 
-**This version is not proven**, so it is only `splits.patch`, against `7495b0be`. See [What remains](#what-remains).
+Servers refuse splits until [what remains](#what-remains) is done, so only the simulator splits.
 
 ## Problem
 
@@ -87,7 +87,7 @@ A child's terms start with the cluster's latest recovery id. If a later timeline
 
 In a restore, a child belongs to the cut if its parent's cutover does. The cutover depends on the batches that the child had
 acknowledged. Depending on the activation would be simpler, but then an instant between the two would be no cut, and the barrier of
-[archived intents](../../journal/archive.md#archived-intents) relies on every instant being one.
+[archived intents](archive.md#archived-intents) relies on every instant being one.
 
 ## What the simulator found
 
@@ -101,8 +101,6 @@ The first 300 seeds with splits had no lost or repeated effect, and 7 failures. 
 A later run found that a node that had not heard of a child answered `INVALID_REQUEST`, which stopped a consumer (seed 79). It now answers `NOT_LEADER`.
 
 ## What remains
-
-To land the engine and clients first, revert the commit "Turn splits on again". Servers then refuse the request, and only the simulator splits.
 
 1. Pass the full `bin/chaos split`. Its one complete run missed the 1 s bound on the wait; see [Measurements](#measurements). The cause is not known.
    That run's copy of a small partition took 1.4 s, so look first at the hold on new calls before the cutover, which doubles from 0.5 s.

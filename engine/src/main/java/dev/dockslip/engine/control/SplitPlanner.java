@@ -1,0 +1,91 @@
+package dev.dockslip.engine.control;
+
+import dev.dockslip.protocol.Placement;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the child of a split to the placement, and records that it has become active. */
+final class SplitPlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SplitPlanner.class);
+
+  private SplitPlanner() {}
+
+  /**
+   * Returns the placement with a pending child from {@code firstHash} on. Its founders are the
+   * parent's replicas, so the planner moves it like any other partition.
+   *
+   * @throws IllegalStateException if that partition cannot be split now
+   */
+  static Placement startSplit(
+      Placement placement, long firstHash, ReportTable reports, long minTimeNanos) {
+    Placement.Partition parent = placement.findPartitionByHash(firstHash);
+    String refusal =
+        findRefusal(placement, parent, reports.findGroupReport(parent.id(), minTimeNanos));
+    if (refusal != null) {
+      throw new IllegalStateException("cannot split partition " + parent.id() + ": " + refusal);
+    }
+    int childId =
+        placement.partitions().stream().mapToInt(Placement.Partition::id).max().orElseThrow() + 1;
+    int recoveryId =
+        placement.listGroups().stream()
+            .mapToInt(Placement.Partition::getLastRecoveryId)
+            .reduce(Placement.getRecoveryId(placement.timelineId()), Math::max);
+    List<Integer> leaderIds =
+        placement.partitions().stream().map(partition -> partition.replicas().getFirst()).toList();
+    int leaderId =
+        Collections.min(
+            parent.replicas(),
+            Comparator.comparingInt(nodeId -> Collections.frequency(leaderIds, nodeId)));
+    LOGGER.info("Splitting partition {} from partition {}", childId, parent.id());
+    PlacementDraft draft = new PlacementDraft(placement);
+    draft.addPartition(
+        new Placement.Partition(childId, firstHash, parent.replicas())
+            .withPreferredLeader(leaderId)
+            .withRecovery(recoveryId)
+            .withOrigin(new Placement.Origin(parent.id(), recoveryId, /* pending= */ true)));
+    return draft.createPlacement();
+  }
+
+  /** Ends the pending state of each child whose leader has reported that. */
+  static void finishSplits(
+      Placement placement, PlacementDraft draft, ReportTable reports, long minTimeNanos) {
+    for (Placement.Partition child : placement.partitions()) {
+      ReportTable.GroupReport report =
+          child.isPending() ? reports.findGroupReport(child.id(), minTimeNanos) : null;
+      if (report != null && !report.status().pending()) {
+        LOGGER.info("Partition {} has been split off", child.id());
+        draft.putGroup(child.finishSplit());
+      }
+    }
+  }
+
+  private static @Nullable String findRefusal(
+      Placement placement, Placement.Partition parent, ReportTable.@Nullable GroupReport report) {
+    if (placement.partitions().size() >= Placement.MAX_PARTITION_COUNT
+        || placement.findPartitionById(Placement.CONTROL_GROUP_ID - 1) != null) {
+      return "the cluster has reached the limit of "
+          + Placement.MAX_PARTITION_COUNT
+          + " partitions";
+    }
+    if (placement.listChildren(parent.id()).stream().anyMatch(Placement.Partition::isPending)) {
+      return "its previous split has not finished";
+    }
+    if (parent.isMoving()) {
+      return "it is moving to nodes " + parent.getTarget();
+    }
+    if (report == null) {
+      return "no leader of it has reported";
+    }
+    if (!report.status().inSyncReplicas().containsAll(parent.replicas())) {
+      return "of its replicas %s, only %s are in sync"
+          .formatted(parent.replicas(), report.status().inSyncReplicas());
+    }
+    return report.status().callsSuspended()
+        ? "its calls are suspended after a recovery or a restore; enable them first"
+        : null;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+import java.util.List;
+
+/** The encoding of {@link SplitMessage}s, and of the other messages that splits need. */
+final class SplitFormats {
+  static final List<MessageFormat<?>> ALL =
+      List.of(
+          new MessageFormat<>(
+              200,
+              SplitMessage.ProgressQuery.class,
+              (query, writer) -> writer.writeVarint(query.targetId()),
+              reader -> new SplitMessage.ProgressQuery(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              201,
+              SplitMessage.Batch.class,
+              (batch, writer) ->
+                  batch
+                      .attempt()
+                      .writeTo(writer.writeVarint(batch.targetId()))
+                      .writeVarint(batch.number())
+                      .writeBoolean(batch.isLast())
+                      .writeBytes(batch.changes()),
+              reader ->
+                  new SplitMessage.Batch(
+                      reader.readVarintAsInt(),
+                      SplitMessage.Attempt.readFrom(reader),
+                      reader.readVarint(),
+                      reader.readBoolean(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              202,
+              SplitMessage.Progress.class,
+              SplitFormats::writeProgress,
+              SplitFormats::readProgress),
+          new MessageFormat<>(
+              203,
+              SplitMessage.HoldQuery.class,
+              (query, writer) -> writer.writeVarint(query.targetId()).writeVarint(query.childId()),
+              reader ->
+                  new SplitMessage.HoldQuery(reader.readVarintAsInt(), reader.readVarintAsInt())),
+          new MessageFormat<>(
+              204,
+              SplitMessage.Holds.class,
+              (holds, writer) -> writer.writeVarint(holds.targetId()).writeBytes(holds.streams()),
+              reader -> new SplitMessage.Holds(reader.readVarintAsInt(), reader.readBytes())),
+          new MessageFormat<>(
+              205,
+              SplitMessage.EntryQuery.class,
+              (query, writer) ->
+                  writer
+                      .writeVarint(query.targetId())
+                      .writeVarint(query.descendantId())
+                      .writeLong(query.queryId())
+                      .writeVarint(query.index()),
+              reader ->
+                  new SplitMessage.EntryQuery(
+                      reader.readVarintAsInt(),
+                      reader.readVarintAsInt(),
+                      reader.readLong(),
+                      reader.readVarint())),
+          new MessageFormat<>(
+              206,
+              SplitMessage.EntryResponse.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.targetId())
+                      .writeLong(response.queryId())
+                      .writeBoolean(response.isRetained())
+                      .writeBytes(response.command()),
+              reader ->
+                  new SplitMessage.EntryResponse(
+                      reader.readVarintAsInt(),
+                      reader.readLong(),
+                      reader.readBoolean(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              207,
+              Request.SplitPartition.class,
+              (request, writer) -> writer.writeLong(request.firstHash()),
+              reader -> new Request.SplitPartition(reader.readLong())),
+          new MessageFormat<>(
+              208,
+              Response.MessagesAccepted.class,
+              (response, writer) ->
+                  writer.writeVarint(response.position()).writeVarint(response.lastChildId()),
+              reader ->
+                  new Response.MessagesAccepted(reader.readVarint(), reader.readVarintAsInt())));
+
+  private SplitFormats() {}
+
+  private static void writeProgress(SplitMessage.Progress progress, ByteWriter writer) {
+    writer
+        .writeVarint(progress.targetId())
+        .writeVarint(progress.childId())
+        .writeVarint(progress.term());
+    progress
+        .attempt()
+        .writeTo(writer)
+        .writeVarint(progress.batchCount())
+        .writeBoolean(progress.isActive())
+        .writeBoolean(progress.isOnAllVoters());
+  }
+
+  private static SplitMessage.Progress readProgress(ByteReader reader) {
+    return new SplitMessage.Progress(
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readVarint(),
+        SplitMessage.Attempt.readFrom(reader),
+        reader.readVarint(),
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+}

@@ -1,0 +1,78 @@
+package dev.dockslip.protocol.message;
+
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
+
+/**
+ * What a split's parent and child send each other. Any message may be lost, repeated or reordered.
+ * See journal/partition-split.md.
+ */
+public sealed interface SplitMessage extends Message {
+  /** Returns the partition that receives the message. */
+  int targetId();
+
+  /** One copy of a range. A later leader of the parent, or a later start, has a greater one. */
+  record Attempt(long term, long index) implements Comparable<Attempt> {
+    public static final Attempt NONE = new Attempt(0, 0);
+
+    public static Attempt readFrom(ByteReader reader) {
+      return new Attempt(reader.readVarint(), reader.readVarint());
+    }
+
+    public ByteWriter writeTo(ByteWriter writer) {
+      return writer.writeVarint(term).writeVarint(index);
+    }
+
+    @Override
+    public int compareTo(Attempt other) {
+      return term == other.term ? Long.compare(index, other.index) : Long.compare(term, other.term);
+    }
+  }
+
+  /** Asks the child's leader for its {@link Progress}. */
+  record ProgressQuery(int targetId) implements SplitMessage {}
+
+  /**
+   * Row changes for the child, which answers with its {@link Progress}.
+   *
+   * @param number counts the batches of {@code attempt} from 0. The first has no changes, and makes
+   *     the child delete those of earlier attempts
+   * @param isLast whether the parent has committed its cutover, so that this activates the child
+   */
+  record Batch(int targetId, Attempt attempt, long number, boolean isLast, byte[] changes)
+      implements SplitMessage {}
+
+  /**
+   * What the child has committed.
+   *
+   * @param term that of the child's leader
+   * @param isOnAllVoters whether every voter has that durably, so that no recovery can lose it
+   */
+  record Progress(
+      int targetId,
+      int childId,
+      long term,
+      Attempt attempt,
+      long batchCount,
+      boolean isActive,
+      boolean isOnAllVoters)
+      implements SplitMessage {}
+
+  /** Asks the parent's leader for {@link Holds}. */
+  record HoldQuery(int targetId, int childId) implements SplitMessage {}
+
+  /** The streams in which the parent still has emits or messages from before the cutover. */
+  record Holds(int targetId, byte[] streams) implements SplitMessage {}
+
+  /** Asks any replica of an ancestor for a committed log entry, which a key's journal refers to. */
+  record EntryQuery(int targetId, int descendantId, long queryId, long index)
+      implements SplitMessage {}
+
+  /**
+   * Answers the {@link EntryQuery} with {@code queryId}.
+   *
+   * @param command empty if the entry is no command, or if the replica lacks it
+   */
+  record EntryResponse(int targetId, long queryId, boolean isRetained, byte[] command)
+      implements SplitMessage {}
+}

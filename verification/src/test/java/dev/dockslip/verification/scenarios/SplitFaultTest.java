@@ -1,0 +1,171 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Faults at every step of a split, from the child's election to the parent's cleanup. */
+final class SplitFaultTest extends SplitScenario {
+  /** A step takes a round trip and a tick, which is longer. */
+  private static final int STEP_MILLIS = 8;
+
+  private static final int LAST_OFFSET_MILLIS = 112;
+  private static final List<String> KEYS = createNames("key", 12);
+
+  enum Fault {
+    PARENT_LEADER_LOSES_POWER,
+    CHILD_LEADER_LOSES_POWER,
+    PARENT_LEADER_IS_ISOLATED,
+    ALL_NODES_LOSE_POWER
+  }
+
+  static IntStream listOffsets() {
+    return IntStream.iterate(
+        0, offset -> offset <= LAST_OFFSET_MILLIS, offset -> offset + STEP_MILLIS);
+  }
+
+  static Stream<Arguments> listFaults() {
+    return Stream.of(Fault.values())
+        .flatMap(fault -> listOffsets().mapToObj(offset -> Arguments.of(fault, offset)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaults")
+  void everyEventTakesEffectOnceAndInOrder(Fault fault, int offsetMillis) {
+    startSplitUntilChildLeads();
+    List<String> events = new ArrayList<>(List.of("first"));
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int millis = 0; millis <= LAST_OFFSET_MILLIS; millis += STEP_MILLIS) {
+      events.add("event at " + millis);
+      KEYS.forEach(key -> outcomes.add(submitEvent(key, events.getLast())));
+      if (millis == offsetMillis) {
+        assertOffsetsSpanTheCutover(offsetMillis);
+        injectFault(fault);
+      }
+      runFor(Duration.ofMillis(STEP_MILLIS));
+    }
+    runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.getNodes().forEach(node -> setIsolated(node, false));
+
+    awaitProcessed(outcomes);
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    assertEmitsOfEach(KEYS, events.toArray(String[]::new));
+    KEYS.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(events.size()));
+  }
+
+  /** The others may finish the split without the survivor, which then lacks its last steps. */
+  @ParameterizedTest
+  @MethodSource("listOffsets")
+  void recoveryFromALaggingSurvivorKeepsEveryKey(int offsetMillis) {
+    startSplitUntilChildLeads();
+    SimulatedNode survivor =
+        cluster.getNodes().stream()
+            .filter(node -> node.getLeadingTerm(0) == 0 && node.getLeadingTerm(CHILD) == 0)
+            .findFirst()
+            .orElseThrow();
+    runFor(Duration.ofMillis(offsetMillis));
+    setIsolated(survivor, true);
+    runFor(Duration.ofSeconds(2));
+    int[] lostIds =
+        cluster.getNodes().stream()
+            .mapToInt(SimulatedNode::getId)
+            .filter(id -> id != survivor.getId())
+            .toArray();
+    clearNodes(lostIds);
+    setIsolated(survivor, false);
+    startNodes(lostIds);
+    recoverCluster();
+
+    assertKeysContinue();
+  }
+
+  @Test
+  void parentThatHasLostItsCutoverLeavesTheKeysToItsChild() {
+    joiningNodeCount = 3;
+    nodeSettings = nodeSettings.withLimits(EngineLimits.DEFAULT.withFullEntryBytes(256));
+    startCluster();
+    processEvents(KEYS, "first");
+    // Small batches make the copy outlast the move of the parent to the other three nodes.
+    processEvents(createNames("filler".repeat(30), 2_000), "first");
+    runFor(ClusterSettings.DEFAULT.rebalanceDelay());
+    startSplit(MIDDLE_HASH);
+    waitUntil(
+        "the parent has moved",
+        () ->
+            Collections.disjoint(
+                cluster.findNewestPlacement().getGroup(0).replicas(), List.of(1, 2, 3)));
+    assertThat(isCutOver(MIDDLE_HASH)).isFalse();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    processEvent(MOVED_KEY, "in the child");
+    restoreNodes(copies, 4, 5, 6);
+
+    assertKeysContinue();
+    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+  }
+
+  private void assertKeysContinue() {
+    client = connectClient(new SimulatedClient(cluster, "later-client"));
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    enableCalls();
+    producer = openProducer(ProducerSettings.named("main"));
+    processEvents(KEYS, "after the recovery");
+    KEYS.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(2));
+  }
+
+  private void startSplitUntilChildLeads() {
+    startCluster();
+    processEvents(KEYS, "first");
+    // The command fails until the controller has a report of the parent.
+    runFor(Duration.ofSeconds(3));
+    var _ = client.getClusterAdmin().startSplit(MIDDLE_HASH);
+    waitUntil("the child has a leader", () -> cluster.findLeader(CHILD).isPresent());
+  }
+
+  private void assertOffsetsSpanTheCutover(int offsetMillis) {
+    if (offsetMillis == 0 || offsetMillis == LAST_OFFSET_MILLIS) {
+      assertThat(isCutOver(MIDDLE_HASH))
+          .as("the cutover precedes offset %d", offsetMillis)
+          .isEqualTo(offsetMillis > 0);
+    }
+  }
+
+  private void injectFault(Fault fault) {
+    switch (fault) {
+      case PARENT_LEADER_LOSES_POWER -> findLeader().losePower();
+      case CHILD_LEADER_LOSES_POWER -> cluster.findLeader(CHILD).orElseThrow().losePower();
+      case PARENT_LEADER_IS_ISOLATED -> setIsolated(findLeader(), true);
+      case ALL_NODES_LOSE_POWER -> stopAllNodes();
+    }
+  }
+
+  private void setIsolated(SimulatedNode node, boolean isIsolated) {
+    BiConsumer<String, String> action =
+        isIsolated ? cluster.getNetwork()::blockLink : cluster.getNetwork()::unblockLink;
+    for (SimulatedNode peer : cluster.getNodes()) {
+      if (!peer.equals(node)) {
+        action.accept(node.getHost(), peer.getHost());
+        action.accept(peer.getHost(), node.getHost());
+      }
+    }
+  }
+}
