@@ -88,6 +88,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Placement and leader balancing](placement.md)
 - [Splitting a partition](partition-split.md)
 - [Scaling to 60 nodes](scaling.md)
+- [A million events a second](million-events.md)
 - [Reusing a dead node's id](node-id-reuse.md)
 - [A node's restart](startup.md)
 - [One online recovery, and starts that check the archive](recovery.md)

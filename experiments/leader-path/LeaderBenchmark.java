@@ -1,5 +1,6 @@
 package dev.dockslip.experiments;
 
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.benchmarks.fleet.FleetOptions;
@@ -51,7 +52,7 @@ public final class LeaderBenchmark {
     FleetOptions options = new FleetOptions();
     new picocli.CommandLine(options).parseArgs("--no-calls");
     double[] weights = IntStream.range(0, keyCount).mapToDouble(i -> Math.pow(i + 50, -0.7)).toArray();
-    workload = new FleetWorkload(weights, 10, 5_000, 1, options);
+    workload = new FleetWorkload(weights, 10, 5_000, 1, options, GeneratorId.SINGLE);
     Application application =
         new FleetApplication()
             .createApplication(

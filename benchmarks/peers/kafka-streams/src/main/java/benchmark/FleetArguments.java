@@ -4,6 +4,7 @@ import dev.dockslip.benchmarks.fleet.FleetOptions;
 import dev.dockslip.benchmarks.fleet.FleetWorkload;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.benchmarks.workload.Variation;
 import java.util.Arrays;
 import java.util.List;
@@ -35,12 +36,12 @@ final class FleetArguments {
         String[] words = Arrays.stream(Settings.getString("FLEET_OPTIONS").split("[ ,]"))
                 .filter(word -> !word.isEmpty()).toArray(String[]::new);
         FleetArguments arguments = CommandLine.populateCommand(new FleetArguments(), words);
-        arguments.fleet.validate(arguments.rates, arguments.senderCount);
+        arguments.fleet.validate(arguments.rates, arguments.senderCount, arguments.keyCount);
         return arguments;
     }
 
     FleetWorkload createWorkload() {
         return new FleetWorkload(Distribution.SKEWED.computeWeights(keyCount, new Variation()), timersPerKey,
-                fleet.getNominalRate(rates), seed, fleet);
+                fleet.getNominalRate(rates), seed, fleet, GeneratorId.SINGLE);
     }
 }

@@ -39,7 +39,7 @@ public final class FleetDriver {
                         options.seed, workload.getServiceBehaviors());
                 var session = new FleetSession(workload, new KafkaFleet(workload), options.senderCount,
                         Settings.getInt("MAX_IN_FLIGHT"), new PrintWriter(System.err, true), violations)) {
-            session.preloadKeys();
+            session.preloadKeys(workload.getKeyCount());
             for (Rate rate : options.rates) {
                 session.measureRate(rate, warmUp, Duration.ofSeconds(durationSeconds), servers);
             }

@@ -7,6 +7,7 @@ import dev.dockslip.benchmarks.fleet.FleetWorkload;
 import dev.dockslip.benchmarks.load.Rate;
 import dev.dockslip.benchmarks.secondary.SecondaryOptions;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.server.cli.ClientOptions;
@@ -51,7 +52,7 @@ final class BenchOptions {
         names = "--addresses",
         split = ",",
         paramLabel = "HOST:PORT",
-        description = "Client addresses of an empty cluster that runs WorkloadApplication.")
+        description = "Client addresses of an empty cluster that runs the workload's application.")
     List<String> addresses = List.of();
 
     @Option(
@@ -110,8 +111,7 @@ final class BenchOptions {
           "--map-entries",
           "--send",
           "--call-async",
-          "--reminder-interval",
-          "--generators");
+          "--reminder-interval");
 
   @Option(
       names = "--workload",
@@ -279,7 +279,16 @@ final class BenchOptions {
     keyCount = parsed.matchedOptionValue("--keys", FleetWorkload.DEFAULT_KEY_COUNT);
     fleetTimersPerKey = parsed.matchedOptionValue("--timers-per-key", fleetTimersPerKey);
     checkRange("--timers-per-key", fleetTimersPerKey, 2, FleetWorkload.MAX_TIMERS_PER_KEY);
-    fleet.validate(rates, senderCount);
+    if (remote == null && fleet.getGrownNodeCount() > 0) {
+      throw new IllegalArgumentException("--grown-nodes needs a remote cluster");
+    }
+    fleet.validate(rates, senderCount * getGeneratorId().count(), keyCount);
+  }
+
+  GeneratorId getGeneratorId() {
+    return remote == null
+        ? GeneratorId.SINGLE
+        : new GeneratorId(remote.generatorIndex, remote.generatorCount);
   }
 
   String getWorkloadName() {
@@ -297,17 +306,6 @@ final class BenchOptions {
     checkRange("--batches-in-flight", batchesInFlight, 1, 256);
     checkRange("--senders", senderCount, 1, 64);
     checkRange("--in-flight", inFlightCount, 1, 1_000_000);
-    long fixedRateSum = rates.stream().mapToLong(Rate::eventsPerSecond).sum();
-    checkRange(
-        "the event count from --rate, --warm-up, --duration and --keys",
-        fixedRateSum * (warmUpSeconds + durationSeconds) + keyCount,
-        1,
-        Integer.MAX_VALUE);
-    if (remote != null
-        && remote.httpUrls.isEmpty()
-        && (clientInterface == ClientInterface.HTTP || clientInterface == ClientInterface.NDJSON)) {
-      throw new IllegalArgumentException("--addresses needs --http-urls for this --interface");
-    }
     if (remote != null) {
       checkRange(
           "--generators",
@@ -315,6 +313,17 @@ final class BenchOptions {
           1,
           clientInterface == ClientInterface.JAVA ? 256 : 1);
       checkRange("--generator-index", remote.generatorIndex, 0, remote.generatorCount - 1);
+    }
+    long fixedRateSum = rates.stream().mapToLong(Rate::eventsPerSecond).sum();
+    checkRange(
+        "a generator's event count from --rate, --warm-up, --duration and --keys",
+        (fixedRateSum * (warmUpSeconds + durationSeconds) + keyCount) / getGeneratorId().count(),
+        1,
+        Integer.MAX_VALUE);
+    if (remote != null
+        && remote.httpUrls.isEmpty()
+        && (clientInterface == ClientInterface.HTTP || clientInterface == ClientInterface.NDJSON)) {
+      throw new IllegalArgumentException("--addresses needs --http-urls for this --interface");
     }
     boolean hasLocalOption =
         serverCores != null
@@ -338,7 +347,7 @@ final class BenchOptions {
             rates,
             warmUpSeconds,
             durationSeconds,
-            remote == null ? 1 : remote.generatorCount,
+            getGeneratorId().count(),
             variation);
   }
 

@@ -52,8 +52,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the small workload, through any interface, alone or as one of several generators. */
 final class SmallRun implements WorkloadRun {
-  record Verdict(int generatorIndex, long violationCount, List<String> descriptions) {}
-
   private final BenchOptions options;
   private final PrintWriter progress;
   private final Violations violations;
@@ -87,12 +85,8 @@ final class SmallRun implements WorkloadRun {
             "key " + Workload.formatKey(0) + " already has state; a run needs an empty cluster");
       }
       Workload workload = createWorkload(client.getPlacement());
-      Rendezvous rendezvous = new Rendezvous(client, workload.getShard());
-      List<String> loads =
-          rendezvous.exchangeValues("options", String.class, options.describeLoad());
-      if (loads.stream().distinct().count() > 1) {
-        throw new IllegalStateException("the generators have different options: " + loads);
-      }
+      Rendezvous rendezvous = new Rendezvous(client, options.getGeneratorId());
+      rendezvous.checkEqualOptions(options.describeLoad());
       EmitChecker emitChecker = new EmitChecker(workload, violations);
       SecondaryLoads secondaryLoads =
           new SecondaryLoads(options.secondary, client, workload, emitChecker, violations);
@@ -130,7 +124,7 @@ final class SmallRun implements WorkloadRun {
                   ? null
                   : new TimerBurst(clientConfiguration, options.burstTimerCount, violations)) {
         progress.printf("Preloading %,d keys%n", workload.getKeyIndexes().length);
-        generator.preloadKeys();
+        generator.preloadKeys(workload.getPreloadCount());
         if (burst != null) {
           burst.setTimers(Duration.ofSeconds(options.warmUpSeconds));
         }
@@ -147,7 +141,9 @@ final class SmallRun implements WorkloadRun {
         sentCount = generator.getSentCount();
       } catch (IllegalStateException failure) {
         // A lost acknowledgement or emit shows as a stall, and a crashed node as a failed reading.
-        violations.add(String.valueOf(failure.getMessage()));
+        String cause = new ClusterObserver(client, cluster.localCluster()).describeFailure(failure);
+        violations.addCause(cause);
+        rendezvous.announceFailure(cause);
         return List.of();
       }
       progress.printf("Verifying %,d events%n", sentCount);
@@ -157,7 +153,7 @@ final class SmallRun implements WorkloadRun {
           directory.getServiceLogDirectory(),
           client.getStateReader(),
           violations);
-      mergeViolations(rendezvous, workload.getShard());
+      rendezvous.mergeViolations(violations);
       return results;
     }
   }
@@ -192,16 +188,6 @@ final class SmallRun implements WorkloadRun {
                 key -> placement.findPartition(key).id());
     return new Workload(
         options.distribution, options.keyCount, options.seed, options.variation, shard);
-  }
-
-  /**
-   * Adds the other generators' violations, so that no generator reports figures of a failed run.
-   */
-  private void mergeViolations(Rendezvous rendezvous, Shard shard) throws InterruptedException {
-    var own = new Verdict(shard.index(), violations.getCount(), violations.getDescriptions());
-    rendezvous.exchangeValues("verified", Verdict.class, own).stream()
-        .filter(verdict -> verdict.generatorIndex() != shard.index())
-        .forEach(verdict -> violations.addAll(verdict.violationCount(), verdict.descriptions()));
   }
 
   private EventSubmitter createSubmitter(

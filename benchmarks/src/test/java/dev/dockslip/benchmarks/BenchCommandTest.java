@@ -2,6 +2,8 @@ package dev.dockslip.benchmarks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.benchmarks.fleet.application.FleetApplication;
+import dev.dockslip.benchmarks.fleet.application.FleetRules;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.MockServer;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -202,6 +205,58 @@ class BenchCommandTest {
     assertThat(report.get("verified_key_count").asInt()).isEqualTo(2_004);
     assertThat(report.get("fired_timer_count").asInt()).isPositive();
     assertThat(report.get("max_rss_mib_by_node").size()).isEqualTo(3);
+  }
+
+  @Test
+  void fleetGeneratorsWaitForGrowthAndVerifyTheWholeRun() {
+    int firstPort = LoopbackPorts.reserveRange(2);
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory.resolve("cluster"))
+            .nodeCount(1)
+            .partitionCount(2)
+            .setting("cluster.rebalance-delay", "100ms")
+            .jvmOptions(NODE_JVM_OPTIONS)
+            .applicationProvider(FleetApplication.class)
+            .applicationProperty(
+                FleetApplication.RULES, new FleetRules(180_000, true, 8, false, 0, 2).formatJson())
+            .applicationProperty(
+                FreightApplication.SERVICES_URL,
+                "http://127.0.0.1:%d,http://127.0.0.1:%d".formatted(firstPort, firstPort + 1))
+            .start()) {
+      BiFunction<Integer, Integer, CommandRun> runGenerator =
+          (index, nominalRate) ->
+              runBench(
+                  "--workload=fleet",
+                  "--rate=500",
+                  "--nominal-rate=" + nominalRate,
+                  "--producers=10",
+                  "--initial-keys=501",
+                  "--grown-nodes=2",
+                  "--generators=2",
+                  "--generator-index=" + index,
+                  "--service-port=" + (firstPort + index),
+                  "--addresses=" + cluster.getNode(1).getClientAddress());
+      assertThat(runGenerator.apply(0, 6_000).errorOutput())
+          .contains("the nodes' property rules is");
+      List<CompletableFuture<CommandRun>> runs =
+          Stream.of(0, 1)
+              .map(
+                  index ->
+                      CompletableFuture.supplyAsync(
+                          () -> runGenerator.apply(index, 3_000), Thread.ofPlatform()::start))
+              .toList();
+      cluster.addNode("").start();
+      CommandRun first = runs.getFirst().join();
+      CommandRun second = runs.getLast().join();
+
+      assertThat(first.exitStatus()).as(first.toString()).isZero();
+      assertThat(second.parseJsonLines()).isEqualTo(first.parseJsonLines());
+      JsonNode report = first.parseJsonLines().getLast();
+      assertThat(report.get("verified_event_count").asInt()).isEqualTo(4_000);
+      assertThat(report.get("verified_key_count").asInt())
+          .isEqualTo(2_000 + report.get("verified_delivery_count").asInt());
+      assertThat(runGenerator.apply(0, 3_000).errorOutput()).contains("needs an empty cluster");
+    }
   }
 
   @Test

@@ -7,7 +7,9 @@ import dev.dockslip.benchmarks.fleet.verify.StoredShipment;
 import dev.dockslip.benchmarks.load.EmitReader;
 import dev.dockslip.benchmarks.load.EventSubmitter;
 import dev.dockslip.benchmarks.load.ManyProducersSubmitter;
+import dev.dockslip.benchmarks.load.Rendezvous;
 import dev.dockslip.benchmarks.load.SubscriptionReader;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.StateReader;
@@ -17,22 +19,36 @@ import java.util.function.Consumer;
 
 /** Reaches a Dockslip cluster through the Java client. */
 public record DockslipFleet(
-    ClientConfiguration configuration, FleetOptions options, int senderCount)
+    ClientConfiguration configuration,
+    FleetOptions options,
+    int senderCount,
+    GeneratorId generator,
+    Rendezvous rendezvous)
     implements FleetSystem {
   @Override
   public EventSubmitter createSubmitter(int senderIndex) {
+    int globalIndex = senderIndex * generator.count() + generator.index();
     return new ManyProducersSubmitter(
-        configuration, senderIndex, options.getProducerCount(senderIndex, senderCount));
+        configuration,
+        globalIndex,
+        options.getProducerCount(globalIndex, senderCount * generator.count()));
   }
 
   @Override
   public EmitReader createEmitReader(Consumer<FleetUpdate> listener) {
-    return new SubscriptionReader(configuration, FleetApplication.UPDATES, listener);
+    return new SubscriptionReader(
+        configuration, FleetApplication.Endpoints.of(generator.index()).updates(), listener);
   }
 
   @Override
   public ShipmentReader createShipmentReader() {
     return new ClientReader(DockslipClient.connect(configuration));
+  }
+
+  @Override
+  public <T> List<T> exchangeValues(String name, Class<T> type, T value)
+      throws InterruptedException {
+    return rendezvous.exchangeValues(name, type, value);
   }
 
   private record ClientReader(DockslipClient client) implements ShipmentReader {

@@ -1,7 +1,6 @@
 package dev.dockslip.benchmarks.fleet;
 
 import dev.dockslip.benchmarks.fleet.application.FleetEvent;
-import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.fleet.verify.FleetLedger;
 import dev.dockslip.benchmarks.workload.EventSource;
 import tools.jackson.databind.ObjectWriter;
@@ -17,8 +16,8 @@ record FleetEventSource(FleetWorkload workload, FleetLedger ledger) implements E
   }
 
   @Override
-  public int getPreloadCount() {
-    return workload.getKeyCount();
+  public double getEventShare() {
+    return workload.getEventShare();
   }
 
   @Override
@@ -28,14 +27,14 @@ record FleetEventSource(FleetWorkload workload, FleetLedger ledger) implements E
 
   @Override
   public String getKey(int sequence) {
-    return ShipmentIds.formatKey(workload.getShipmentNumber(sequence));
+    return workload.formatKey(workload.getShipmentNumber(sequence));
   }
 
   @Override
   public byte[] encodeEvent(int sequence, String key, long recordedAt) {
     FleetEvent event = workload.createEvent(sequence, key, recordedAt);
     if (event instanceof FleetEvent.Booking) {
-      ledger.addShipment(ShipmentIds.parseShipmentNumber(key), recordedAt);
+      ledger.addShipment(workload.parseShipmentNumber(key), recordedAt);
     }
     return WRITER.writeValueAsBytes(event);
   }

@@ -71,8 +71,28 @@ public final class FleetOptions {
           "Verifies the stored data of every Nth key only. Emits, firings and calls are always verified in full (default: ${DEFAULT-VALUE}).")
   int readBackInterval = 1;
 
+  @Option(
+      names = "--initial-keys",
+      paramLabel = "N",
+      description = "The keys that are preloaded before the wait for --grown-nodes.")
+  int initialKeyCount;
+
+  @Option(
+      names = "--grown-nodes",
+      paramLabel = "N",
+      description =
+          "Preloads the keys after --initial-keys only once N nodes lead partitions, and no replica has moved for --warm-up.")
+  int grownNodeCount;
+
+  @Option(
+      names = "--clock-tolerance",
+      paramLabel = "MILLISECONDS",
+      description =
+          "How far this machine's clock may be behind the nodes' before a firing counts as early (default: 0).")
+  int clockToleranceMs;
+
   /** Throws {@link IllegalArgumentException}, naming the option, if the values are invalid. */
-  public void validate(List<Rate> rates, int senderCount) {
+  public void validate(List<Rate> rates, int senderCount, int keyCount) {
     if (nominalRate == null && rates.stream().distinct().count() > 1) {
       throw new IllegalArgumentException(
           "--rate " + rates + " needs --nominal-rate, because the preload fixes the firing rate");
@@ -86,6 +106,20 @@ public final class FleetOptions {
     OptionRanges.checkRange("--turnover-interval", turnoverInterval, 2, Integer.MAX_VALUE);
     OptionRanges.checkRange("--turnover-keys", turnoverKeyCount, 1, Workload.MAX_KEY_COUNT);
     OptionRanges.checkRange("--read-back-interval", readBackInterval, 1, 1_000_000);
+    OptionRanges.checkRange("--clock-tolerance", clockToleranceMs, 0, 1_000);
+    if (grownNodeCount != 0 || initialKeyCount != 0) {
+      OptionRanges.checkRange("--initial-keys", initialKeyCount, 1, keyCount - 1);
+      OptionRanges.checkRange("--grown-nodes", grownNodeCount, 1, 9_999);
+    }
+  }
+
+  public int getInitialKeyCount() {
+    return initialKeyCount;
+  }
+
+  /** Returns the number of nodes that the preload waits for, or 0 if it has one stage. */
+  public int getGrownNodeCount() {
+    return grownNodeCount;
   }
 
   /** Returns the events per second that a run at {@code rates} is prepared for. */
@@ -95,7 +129,7 @@ public final class FleetOptions {
         nominalRate, rate.isMax() ? DEFAULT_SATURATION_RATE : rate.eventsPerSecond());
   }
 
-  /** Returns one sender's share of the producers. */
+  /** Returns the producers of one of the {@code senderCount} senders of all generators. */
   public int getProducerCount(int senderIndex, int senderCount) {
     return Math.ceilDiv(producerCount - senderIndex, senderCount);
   }

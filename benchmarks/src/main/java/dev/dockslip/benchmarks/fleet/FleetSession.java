@@ -1,5 +1,7 @@
 package dev.dockslip.benchmarks.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.benchmarks.fleet.verify.FleetLedger;
 import dev.dockslip.benchmarks.fleet.verify.FleetVerifier;
 import dev.dockslip.benchmarks.load.LatencyGoal;
@@ -15,14 +17,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The load generator and the verification of one fleet run, on any {@link FleetSystem}. */
 public final class FleetSession implements AutoCloseable {
+  record Counts(Map<String, Long> byName) {}
+
   private final FleetWorkload workload;
   private final FleetSystem system;
   private final Violations violations;
@@ -55,11 +61,12 @@ public final class FleetSession implements AutoCloseable {
             inFlightCount);
   }
 
-  /** Books a shipment in every slot. */
-  public void preloadKeys() throws InterruptedException {
-    progress.printf("Preloading %,d keys%n", workload.getKeyCount());
+  /** Books shipments, together with the other generators, until the run has {@code keyCount}. */
+  public void preloadKeys(int keyCount) throws InterruptedException {
+    progress.printf("Preloading %,d keys%n", keyCount);
     long startNanos = System.nanoTime();
-    generator.preloadKeys();
+    generator.preloadKeys(workload.getGeneratorId().countOwnNumbers(keyCount));
+    var _ = system.exchangeValues("preloaded-" + keyCount, Boolean.class, true);
     printElapsedTime(startNanos);
   }
 
@@ -68,11 +75,20 @@ public final class FleetSession implements AutoCloseable {
       Rate rate, Duration warmUp, Duration duration, List<ServerProcess> servers)
       throws InterruptedException {
     progress.printf(
-        "Rate %s: %d s of warm-up, then %d s%n", rate, warmUp.toSeconds(), duration.toSeconds());
+        "Rate %s from %s: %d s of warm-up, then %d s%n",
+        rate, Instant.now(), warmUp.toSeconds(), duration.toSeconds());
     ResourceMonitor.Sampling sampling = ResourceMonitor.startSampling(servers, warmUp, duration);
     Observation observation = generator.measureRate(rate, warmUp, duration, servers);
     Measurement measurement =
-        Measurement.mergeObservations(rate, LatencyGoal.EVERY_WINDOW, List.of(observation));
+        Measurement.mergeObservations(
+            rate,
+            LatencyGoal.EVERY_WINDOW,
+            system.exchangeValues("rate-" + results.size(), Observation.class, observation));
+    progress.printf(
+        "  not verified yet: %,d events/s, commit p50 %.1f ms, p99 by window %s ms%n",
+        measurement.eventsPerSecond(),
+        measurement.commitP50Ms(),
+        measurement.commitP99MsByWindow());
     long eventCount = measurement.eventsPerSecond() * duration.toSeconds();
     double eventsPerFiring = (double) eventCount / Math.max(1, measurement.firedTimerCount());
     results.add(
@@ -87,11 +103,22 @@ public final class FleetSession implements AutoCloseable {
       throws IOException, InterruptedException {
     progress.printf("Verifying %,d events%n", generator.getSentCount());
     long startNanos = System.nanoTime();
-    Map<String, Number> counts =
+    Map<String, Long> counts =
         new FleetVerifier(ledger, serviceLogDirectory, system::createShipmentReader, violations)
             .verifyRun(generator.getSentCount(), workload.getReadBackInterval());
+    Map<String, Number> totals = new LinkedHashMap<>();
+    for (Counts each : system.exchangeValues("counts", Counts.class, new Counts(counts))) {
+      counts
+          .keySet()
+          .forEach(
+              name ->
+                  totals.merge(
+                      name,
+                      requireNonNull(each.byName().get(name)),
+                      (left, right) -> left.longValue() + right.longValue()));
+    }
     printElapsedTime(startNanos);
-    return results.stream().map(result -> result.addFigures(counts)).toList();
+    return results.stream().map(result -> result.addFigures(totals)).toList();
   }
 
   private void printElapsedTime(long startNanos) {

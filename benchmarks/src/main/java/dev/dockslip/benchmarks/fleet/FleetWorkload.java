@@ -5,9 +5,11 @@ import dev.dockslip.benchmarks.fleet.application.FleetRules;
 import dev.dockslip.benchmarks.fleet.application.Load;
 import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.workload.AliasTable;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.examples.freight.mock.Behavior;
 import dev.dockslip.examples.freight.mock.ServiceName;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -15,6 +17,9 @@ import java.util.stream.IntStream;
  * The events of one fleet run, numbered from 0. Apart from its times, an event depends only on the
  * seed and its sequence number, so any thread can generate or verify it. The first events book one
  * shipment in each {@linkplain Turnover slot}.
+ *
+ * <p>With n generators, each has every nth slot and shipment of the run, and numbers its own from
+ * 0.
  */
 public final class FleetWorkload {
   public static final int DEFAULT_KEY_COUNT = 4_000_000;
@@ -41,6 +46,8 @@ public final class FleetWorkload {
     MILESTONES
   }
 
+  private final GeneratorId generator;
+  private final double eventShare;
   private final int keyCount;
   private final int milestoneCount;
   private final FleetOptions options;
@@ -56,27 +63,68 @@ public final class FleetWorkload {
   /**
    * Creates a workload whose firings are in proportion to {@code nominalRate} events per second.
    *
-   * @param slotWeights the relative event rate of each live key
+   * @param allWeights the relative event rate of each live key of all generators
    */
   public FleetWorkload(
-      double[] slotWeights, int timersPerKey, int nominalRate, long seed, FleetOptions options) {
+      double[] allWeights,
+      int timersPerKey,
+      int nominalRate,
+      long seed,
+      FleetOptions options,
+      GeneratorId generator) {
     this.options = options;
+    this.generator = generator;
+    double[] slotWeights = new double[generator.countOwnNumbers(allWeights.length)];
+    if (slotWeights.length <= Workload.HUB_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "--keys is %d; expected over %d for each of %d generators"
+              .formatted(allWeights.length, Workload.HUB_KEY_COUNT, generator.count()));
+    }
+    Arrays.setAll(slotWeights, slot -> allWeights[slot * generator.count() + generator.index()]);
+    eventShare = Arrays.stream(slotWeights).sum() / Arrays.stream(allWeights).sum();
     keyCount = slotWeights.length;
     milestoneCount = timersPerKey - 1;
-    streamOffset = Workload.mixBits(seed);
+    streamOffset = Workload.mixBits(seed + ((long) generator.index() << Integer.SIZE));
     eventIds = new EventIds(streamOffset);
     slots = new AliasTable(slotWeights);
     turnover = new Turnover(keyCount, options.turnoverKeyCount);
     firingIntervalMs =
-        Math.max(MIN_FIRING_INTERVAL_MS, 1_000L * keyCount * EVENTS_PER_FIRING / nominalRate);
+        Math.max(
+            MIN_FIRING_INTERVAL_MS, 1_000L * allWeights.length * EVENTS_PER_FIRING / nominalRate);
     rules =
         new FleetRules(
             firingIntervalMs * milestoneCount,
             !options.omitsCalls,
             Math.ceilDiv(
-                TEXT_LIMIT_FACTOR * nominalRate, EVENTS_PER_FIRING * FleetRules.FIRINGS_PER_TEXT),
+                TEXT_LIMIT_FACTOR * nominalRate,
+                EVENTS_PER_FIRING * FleetRules.FIRINGS_PER_TEXT * generator.count()),
             options.largeValueBytes > 0,
-            options.maxListLength);
+            options.maxListLength,
+            generator.count());
+  }
+
+  public GeneratorId getGeneratorId() {
+    return generator;
+  }
+
+  /** Returns this generator's fraction of all events. */
+  double getEventShare() {
+    return eventShare;
+  }
+
+  /** Returns the key of this generator's shipment with {@code shipmentNumber}. */
+  public String formatKey(int shipmentNumber) {
+    return ShipmentIds.formatKey(shipmentNumber * generator.count() + generator.index());
+  }
+
+  /** Returns the number of the shipment with {@code key}, or -1 if another generator has it. */
+  public int parseShipmentNumber(String key) {
+    int number = ShipmentIds.parseShipmentNumber(key);
+    return number % generator.count() == generator.index() ? number / generator.count() : -1;
+  }
+
+  public int getClockToleranceMs() {
+    return options.clockToleranceMs;
   }
 
   /** Returns the number of live shipments. */
@@ -131,7 +179,7 @@ public final class FleetWorkload {
 
   /** Returns the event with {@code sequence}, whose shipment has {@code key}. */
   public FleetEvent createEvent(int sequence, String key, long recordedAt) {
-    int shipmentNumber = ShipmentIds.parseShipmentNumber(key);
+    int shipmentNumber = parseShipmentNumber(key);
     if (isBooking(sequence)) {
       return createBooking(shipmentNumber, recordedAt);
     }

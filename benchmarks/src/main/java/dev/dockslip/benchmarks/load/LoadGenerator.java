@@ -66,10 +66,10 @@ public final class LoadGenerator implements AutoCloseable {
     return sentCount;
   }
 
-  /** Sends one event to every key. */
-  public void preloadKeys() throws InterruptedException {
+  /** Sends one event to each of the first {@code keyCount} keys that has had none. */
+  public void preloadKeys(int keyCount) throws InterruptedException {
     Schedule schedule =
-        new Schedule.ClosedLoop(maxRateInFlightCount, Long.MAX_VALUE, source.getPreloadCount());
+        new Schedule.ClosedLoop(maxRateInFlightCount, Long.MAX_VALUE, keyCount - sentCount);
     Phase phase =
         new Phase(sentCount, schedule, /* warmUpNanos= */ Long.MAX_VALUE, /* measuredNanos= */ 0);
     drainPhase(phase, startPhase(phase));

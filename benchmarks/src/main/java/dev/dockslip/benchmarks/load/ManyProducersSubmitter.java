@@ -39,7 +39,7 @@ public final class ManyProducersSubmitter implements EventSubmitter {
   @Override
   public CompletableFuture<Outcome> submitEvent(int sequence, String key, byte[] event) {
     return producers
-        .get(Workload.parseKeyIndex(key) % producers.size())
+        .get(Math.floorMod(Workload.mixBits(Workload.parseKeyIndex(key)), producers.size()))
         .submit(Submission.ofBytes(WorkloadApplication.SHIPMENTS.name(), key, event));
   }
 

@@ -16,6 +16,15 @@ public final class Violations {
     }
   }
 
+  /**
+   * Adds the failure that has ended the run. It is listed first, because closing the clients fails
+   * every event in flight.
+   */
+  public synchronized void addCause(String description) {
+    descriptions.addFirst(description);
+    count++;
+  }
+
   /** Adds the {@code otherCount} failed checks of another generator. */
   public synchronized void addAll(long otherCount, List<String> otherDescriptions) {
     otherDescriptions.forEach(this::add);

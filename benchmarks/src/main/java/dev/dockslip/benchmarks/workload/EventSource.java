@@ -5,9 +5,6 @@ public interface EventSource {
   /** Returns the upper bound, exclusive, of the key indexes. */
   int getKeyCount();
 
-  /** Returns the number of events, from the first, that create the keys. */
-  int getPreloadCount();
-
   /** Returns this source's fraction of the events of all generators. */
   default double getEventShare() {
     return 1;

@@ -97,7 +97,7 @@ public final class Workload implements EventSource {
         : null;
   }
 
-  @Override
+  /** Returns the number of events, from the first, that create the keys. */
   public int getPreloadCount() {
     return keyIndexes.length;
   }

@@ -14,6 +14,7 @@ import dev.dockslip.benchmarks.fleet.verify.StoredShipment;
 import dev.dockslip.benchmarks.load.EmitRecorder;
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import dev.dockslip.examples.freight.FreightApplication;
@@ -86,7 +87,7 @@ class FleetVerificationTest {
 
   @Test
   void correctRunHasNoViolation() throws Exception {
-    Map<String, Number> counts = verifyRun();
+    Map<String, Long> counts = verifyRun();
 
     assertThat(violations.getDescriptions()).isEmpty();
     for (String kind : List.of("firing", "delivery", "hold", "text")) {
@@ -192,7 +193,7 @@ class FleetVerificationTest {
     assertThat(String.join("\n", violations.getDescriptions())).contains(fragments);
   }
 
-  private Map<String, Number> verifyRun() throws Exception {
+  private Map<String, Long> verifyRun() throws Exception {
     checkEmits();
     for (ServiceName service : ServiceName.values()) {
       Files.write(
@@ -263,6 +264,11 @@ class FleetVerificationTest {
     options.largeValueBytes = 200;
     options.maxListLength = 3;
     return new FleetWorkload(
-        Distribution.SKEWED.computeWeights(KEY_COUNT, new Variation()), 3, 10, 1, options);
+        Distribution.SKEWED.computeWeights(KEY_COUNT, new Variation()),
+        3,
+        10,
+        1,
+        options,
+        GeneratorId.SINGLE);
   }
 }

@@ -7,6 +7,7 @@ import dev.dockslip.benchmarks.fleet.application.FleetEvent;
 import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.fleet.application.ShipmentState;
 import dev.dockslip.benchmarks.workload.Distribution;
+import dev.dockslip.benchmarks.workload.GeneratorId;
 import dev.dockslip.benchmarks.workload.Variation;
 import dev.dockslip.benchmarks.workload.Workload;
 import java.util.Arrays;
@@ -102,7 +103,12 @@ class FleetWorkloadTest {
 
   private FleetWorkload createWorkload(int keyCount) {
     return new FleetWorkload(
-        Distribution.SKEWED.computeWeights(keyCount, new Variation()), 10, 150_000, 1, options);
+        Distribution.SKEWED.computeWeights(keyCount, new Variation()),
+        10,
+        150_000,
+        1,
+        options,
+        GeneratorId.SINGLE);
   }
 
   private static FleetEvent createEvent(FleetWorkload workload, int sequence) {

@@ -10,6 +10,7 @@ import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.benchmarks.workload.RendezvousHandler;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.Services;
@@ -20,7 +21,8 @@ import java.util.stream.IntStream;
 
 /**
  * Tracks shipments from booking to delivery. Its properties are {@value
- * FreightApplication#SERVICES_URL}, and {@value #RULES} with {@link FleetRules} as JSON.
+ * FreightApplication#SERVICES_URL} with one URL per generator, and {@value #RULES} with {@link
+ * FleetRules} as JSON.
  */
 public final class FleetApplication implements ApplicationProvider {
   public static final String RULES = "rules";
@@ -41,25 +43,57 @@ public final class FleetApplication implements ApplicationProvider {
       IntStream.range(0, MAX_DOCUMENT_COUNT)
           .mapToObj(index -> ValueState.of("document-" + index, Document.class))
           .toList();
-  public static final Output<FleetUpdate> UPDATES = Output.of("updates", FleetUpdate.class);
+  public static final Output<FleetUpdate> UPDATES = Endpoints.of(0).updates();
   public static final Service<ServiceRequest, Services.Confirmation> PAYMENTS =
-      Service.of("payments", ServiceRequest.class, Services.Confirmation.class);
+      Endpoints.of(0).payments();
   public static final Service<ServiceRequest, Services.Confirmation> TEXTS =
-      Service.of("texts", ServiceRequest.class, Services.Confirmation.class);
+      Endpoints.of(0).texts();
+
+  /** Replies to any event with the {@link FleetRules} of the node. */
+  public static final KeyType<Boolean> RULES_QUERY = KeyType.of("rules-query", Boolean.class);
+
+  /** The output and the services of one generator's shipments. */
+  public record Endpoints(
+      Output<FleetUpdate> updates,
+      Service<ServiceRequest, Services.Confirmation> payments,
+      Service<ServiceRequest, Services.Confirmation> texts) {
+    public static Endpoints of(int generatorIndex) {
+      String suffix = generatorIndex == 0 ? "" : "-" + generatorIndex;
+      return new Endpoints(
+          Output.of("updates" + suffix, FleetUpdate.class),
+          Service.of("payments" + suffix, ServiceRequest.class, Services.Confirmation.class),
+          Service.of("texts" + suffix, ServiceRequest.class, Services.Confirmation.class));
+    }
+  }
 
   @Override
   public Application createApplication(Map<String, String> properties) {
-    URI servicesUri = URI.create(requireProperty(properties, FreightApplication.SERVICES_URL));
+    String[] urls = requireProperty(properties, FreightApplication.SERVICES_URL).split(",", -1);
     FleetRules rules = FleetRules.parseJson(requireProperty(properties, RULES));
-    return Application.builder()
-        .addKeyType(SHIPMENTS, new FleetHandler(rules))
-        .addOutput(UPDATES, WorkloadApplication.SUBSCRIPTION)
-        .addService(PAYMENTS, servicesUri.resolve("/" + PAYMENTS.name()))
-        .addService(
-            TEXTS,
-            servicesUri.resolve("/" + TEXTS.name()),
-            ServicePolicy.DEFAULT.withMaxRatePerSecond(rules.maxTextsPerSecond()))
-        .build();
+    if (urls.length != rules.generatorCount()) {
+      throw new IllegalArgumentException(
+          "property %s has %d URLs; expected one for each of the %d generators in property %s"
+              .formatted(
+                  FreightApplication.SERVICES_URL, urls.length, rules.generatorCount(), RULES));
+    }
+    List<Endpoints> allEndpoints = IntStream.range(0, urls.length).mapToObj(Endpoints::of).toList();
+    Application.Builder builder =
+        Application.builder()
+            .addKeyType(SHIPMENTS, new FleetHandler(rules, allEndpoints))
+            .addKeyType(RULES_QUERY, (context, _) -> context.reply(rules))
+            .addKeyType(WorkloadApplication.RENDEZVOUS, new RendezvousHandler());
+    for (int index = 0; index < urls.length; index++) {
+      URI uri = URI.create(urls[index].strip());
+      Endpoints endpoints = allEndpoints.get(index);
+      builder
+          .addOutput(endpoints.updates(), WorkloadApplication.SUBSCRIPTION)
+          .addService(endpoints.payments(), uri.resolve("/" + PAYMENTS.name()))
+          .addService(
+              endpoints.texts(),
+              uri.resolve("/" + TEXTS.name()),
+              ServicePolicy.DEFAULT.withMaxRatePerSecond(rules.maxTextsPerSecond()));
+    }
+    return builder.build();
   }
 
   private static String requireProperty(Map<String, String> properties, String name) {

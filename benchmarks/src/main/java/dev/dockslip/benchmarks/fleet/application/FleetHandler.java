@@ -3,12 +3,9 @@ package dev.dockslip.benchmarks.fleet.application;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.DOCUMENTS;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.LOAD;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.MANIFEST;
-import static dev.dockslip.benchmarks.fleet.application.FleetApplication.PAYMENTS;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.ROUTE;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.STATE;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.STOPS;
-import static dev.dockslip.benchmarks.fleet.application.FleetApplication.TEXTS;
-import static dev.dockslip.benchmarks.fleet.application.FleetApplication.UPDATES;
 
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
@@ -16,23 +13,29 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import java.time.Instant;
+import java.util.List;
 
 /** Handles the events and timers of one shipment. */
 final class FleetHandler implements KeyedHandler<FleetEvent> {
   private final FleetRules rules;
+  private final List<FleetApplication.Endpoints> endpointsByGenerator;
 
-  FleetHandler(FleetRules rules) {
+  FleetHandler(FleetRules rules, List<FleetApplication.Endpoints> endpointsByGenerator) {
     this.rules = rules;
+    this.endpointsByGenerator = endpointsByGenerator;
   }
 
   @Override
   public void onEvent(Context context, FleetEvent event) {
     String key = context.key();
+    FleetApplication.Endpoints endpoints = findEndpoints(key);
     ShipmentState state = context.state(STATE).get().orElseGet(ShipmentState::new);
     state.applyEvent(key, event);
     if (rules.requiresHold(key, event.eventId())) {
       state.holdId =
-          context.call("place-hold", PAYMENTS, new ServiceRequest(key, event.eventId())).id();
+          context
+              .call("place-hold", endpoints.payments(), new ServiceRequest(key, event.eventId()))
+              .id();
     }
     String detail = null;
     switch (event) {
@@ -51,14 +54,14 @@ final class FleetHandler implements KeyedHandler<FleetEvent> {
         storeBooking(context, booking);
       }
       case FleetEvent.Delivery _ -> {
-        context.emit(UPDATES, state.createEventUpdate(null));
+        context.emit(endpoints.updates(), state.createEventUpdate(null));
         context.deleteKey();
         return;
       }
     }
     reviseManifest(context);
     context.state(STATE).set(state);
-    context.emit(UPDATES, state.createEventUpdate(detail));
+    context.emit(endpoints.updates(), state.createEventUpdate(detail));
   }
 
   /** Sets each timer again, so that a shipment's timer count stays constant. */
@@ -68,16 +71,24 @@ final class FleetHandler implements KeyedHandler<FleetEvent> {
     if (timer.name().equals(FleetRules.CHECK_IN_TIMER)) {
       armCheckIn(context, state);
     } else {
+      FleetApplication.Endpoints endpoints = findEndpoints(context.key());
       long dueAt = timer.dueTime().toEpochMilli();
       if (rules.requiresText(context.key(), dueAt)) {
         state.textId =
-            context.call("send-text", TEXTS, ServiceRequest.createText(context.key(), dueAt)).id();
+            context
+                .call(
+                    "send-text", endpoints.texts(), ServiceRequest.createText(context.key(), dueAt))
+                .id();
       }
       state.firingCount++;
       context.timers().set(timer.name(), timer.dueTime().plusMillis(rules.milestonePeriodMs()));
-      context.emit(UPDATES, state.createFiringUpdate(dueAt));
+      context.emit(endpoints.updates(), state.createFiringUpdate(dueAt));
     }
     context.state(STATE).set(state);
+  }
+
+  private FleetApplication.Endpoints findEndpoints(String key) {
+    return endpointsByGenerator.get(rules.findGeneratorIndex(key));
   }
 
   private static void storeBooking(Context context, FleetEvent.Booking booking) {

@@ -10,14 +10,17 @@ import java.time.Duration;
  * The settings of the application, and the decisions that depend on them.
  *
  * @param milestonePeriodMs how long after its due time a milestone is due again
+ * @param maxTextsPerSecond the rate limit of each generator's text service
  * @param maxRouteLength the most positions in a {@link Route}; 0 to store none
+ * @param generatorCount each generator has its own output and services
  */
 public record FleetRules(
     long milestonePeriodMs,
     boolean callsServices,
     int maxTextsPerSecond,
     boolean revisesManifest,
-    int maxRouteLength) {
+    int maxRouteLength,
+    int generatorCount) {
   public static final int FIRINGS_PER_TEXT = 25;
   public static final String CHECK_IN_TIMER = "check-in";
   public static final Duration CHECK_IN_INTERVAL = Duration.ofHours(2);
@@ -34,6 +37,11 @@ public record FleetRules(
 
   public static String formatMilestoneName(int milestoneIndex) {
     return "milestone-" + milestoneIndex;
+  }
+
+  /** Returns the index of the generator that has {@code key}. */
+  int findGeneratorIndex(String key) {
+    return generatorCount == 1 ? 0 : ShipmentIds.parseShipmentNumber(key) % generatorCount;
   }
 
   /** Returns whether an event calls the payment service: one in 100, and none of a hub. */

@@ -6,7 +6,6 @@ import dev.dockslip.benchmarks.fleet.FleetWorkload;
 import dev.dockslip.benchmarks.fleet.application.FleetEvent;
 import dev.dockslip.benchmarks.fleet.application.FleetUpdate;
 import dev.dockslip.benchmarks.fleet.application.ServiceRequest;
-import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.load.EmitRecorder;
 import dev.dockslip.benchmarks.verify.Violations;
 import java.time.Duration;
@@ -63,9 +62,9 @@ public final class FleetLedger {
 
   /** Checks the next emit of its key, and reports its arrival to {@code recorder}. */
   public void checkEmit(FleetUpdate emit, EmitRecorder recorder) {
-    int shipmentNumber = ShipmentIds.parseShipmentNumber(emit.key());
+    int shipmentNumber = workload.parseShipmentNumber(emit.key());
     int sequence = workload.parseSequence(emit.eventId());
-    ShipmentHistory history = findHistory(shipmentNumber);
+    ShipmentHistory history = shipmentNumber < 0 ? null : findHistory(shipmentNumber);
     if (history == null || sequence < 0 || workload.getShipmentNumber(sequence) != shipmentNumber) {
       violations.add("emit " + emit + " belongs to no event of its key");
       return;
@@ -97,7 +96,7 @@ public final class FleetLedger {
         if (clock.millis() - now > FIRING_TIMEOUT.toMillis()) {
           throw new IllegalStateException(
               "a timer of %s has not fired %d s after its due time"
-                  .formatted(ShipmentIds.formatKey(shipmentNumber), FIRING_TIMEOUT.toSeconds()));
+                  .formatted(workload.formatKey(shipmentNumber), FIRING_TIMEOUT.toSeconds()));
         }
         Thread.sleep(POLL_INTERVAL);
       }
@@ -157,7 +156,7 @@ public final class FleetLedger {
             null,
             dueAt));
     Duration lateness = Duration.ofMillis(clock.millis() - dueAt);
-    if (lateness.isNegative()) {
+    if (lateness.toMillis() < -workload.getClockToleranceMs()) {
       violations.add("emit " + emit + " arrived " + -lateness.toMillis() + " ms early");
     }
     if (workload.getRules().requiresText(emit.key(), dueAt)) {

@@ -1,7 +1,6 @@
 package dev.dockslip.benchmarks.fleet.verify;
 
 import dev.dockslip.benchmarks.fleet.application.ServiceRequest;
-import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.examples.freight.mock.ServiceName;
 import java.io.IOException;
@@ -54,7 +53,7 @@ public final class FleetVerifier {
    *
    * @param readBackInterval 1 to read every live and deleted key, or n to read every nth
    */
-  public Map<String, Number> verifyRun(int sentCount, int readBackInterval)
+  public Map<String, Long> verifyRun(int sentCount, int readBackInterval)
       throws IOException, InterruptedException {
     if (ledger.eventCount.sum() != sentCount) {
       violations.add(ledger.eventCount + " events have an emit, expected " + sentCount);
@@ -68,14 +67,14 @@ public final class FleetVerifier {
             .toArray();
     checkShipments(shipmentNumbers, holds);
 
-    Map<String, Number> counts = new LinkedHashMap<>();
-    counts.put("verified_event_count", sentCount);
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("verified_event_count", (long) sentCount);
     counts.put("verified_firing_count", ledger.firingCount.sum());
     counts.put("verified_delivery_count", ledger.deliveryCount.sum());
-    counts.put("verified_hold_count", holds.getExecutedCount());
-    counts.put("verified_text_count", texts.getExecutedCount());
-    counts.put("verified_key_count", shipmentNumbers.length);
-    counts.put("rate_limited_text_count", texts.getRateLimitedCount());
+    counts.put("verified_hold_count", (long) holds.getExecutedCount());
+    counts.put("verified_text_count", (long) texts.getExecutedCount());
+    counts.put("verified_key_count", (long) shipmentNumbers.length);
+    counts.put("rate_limited_text_count", (long) texts.getRateLimitedCount());
     return counts;
   }
 
@@ -134,7 +133,7 @@ public final class FleetVerifier {
     List<Integer> undecided = new ArrayList<>();
     for (int[] batch = batches.poll(); batch != null; batch = batches.poll()) {
       List<StoredShipment> shipments =
-          reader.readShipments(Arrays.stream(batch).mapToObj(ShipmentIds::formatKey).toList());
+          reader.readShipments(Arrays.stream(batch).mapToObj(ledger.workload::formatKey).toList());
       for (int index = 0; index < batch.length; index++) {
         if (!tryCheckShipment(ledger.getHistory(batch[index]), shipments.get(index), pass)) {
           undecided.add(batch[index]);

@@ -13,7 +13,6 @@ import dev.dockslip.benchmarks.fleet.application.Manifest;
 import dev.dockslip.benchmarks.fleet.application.Position;
 import dev.dockslip.benchmarks.fleet.application.Route;
 import dev.dockslip.benchmarks.fleet.application.ServiceRequest;
-import dev.dockslip.benchmarks.fleet.application.ShipmentIds;
 import dev.dockslip.benchmarks.fleet.application.ShipmentState;
 import dev.dockslip.benchmarks.fleet.application.StopProgress;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ final class ShipmentComparison {
     this.workload = workload;
     this.history = history;
     this.stored = stored;
-    key = ShipmentIds.formatKey(history.shipmentNumber);
+    key = workload.formatKey(history.shipmentNumber);
   }
 
   /** Returns a description of each difference. */
