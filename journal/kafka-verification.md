@@ -23,7 +23,20 @@ The token is up to a second behind the position. The source therefore submits th
 cluster [compares them](position-content.md). Its position updates form a chain, because a flush reports a conflict
 only once, and a later update would have stored a token that hides it.
 
-If Kafka has deleted the last record, nothing is left to compare. Stopping would stop every idle source after the retention, so it warns.
+**The last record was not enough.** A tester restored a broker and put an identical record, with its timestamp, at the source's last
+offset: 49 new records were skipped. And if Kafka had deleted that record, nothing was left to compare. These options were reasoned, and the last was built:
+
+| option | verdict |
+| --- | --- |
+| More records: the first of the leader epoch, or samples at doubling distances | A log that repeats those is still missed. No check of a part of the records is exact |
+| Read the whole topic at each connection | Exact, but terabytes per broker restart |
+| Commit the offset to a consumer group before each poll is submitted, and stop if it is lower later | Exact, since a restore rolls the group back too. But a paused predecessor's late commit stops its successor, and each poll waits for a write |
+| Resubmit from the group's offset, and let the cluster compare | A running producer cannot lower its position, and old checksums are gone |
+| **Commit a digest of all records, and read again only what follows the group's offset** | Chosen. A late or lost commit costs only a longer read, and an idle source needs no record at all |
+
+Kafka's consumer and admin client repeat a commit on a new connection, so one that waits during a restore would reach the restored group and
+hide the rollback. `CommittedDigests` therefore commits only on the connection on which it has read the group.
+The price is a permission for the group, and a source that waits while the group has no coordinator.
 
 ## N9: compaction
 

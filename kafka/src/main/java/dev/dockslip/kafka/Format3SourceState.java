@@ -21,7 +21,8 @@ record Format3SourceState(Function<String, Producer> opener) {
         fingerprint,
         startPosition > 0 ? startPosition - 1 : SourceToken.UNKNOWN_OFFSET,
         new LeaderEpoch(readPosition(partition + "/leader-epoch")),
-        /* lastRecord= */ null);
+        /* lastRecord= */ null,
+        LogDigest.EMPTY);
   }
 
   private long readPosition(String suffix) {

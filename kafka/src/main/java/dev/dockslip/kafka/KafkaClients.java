@@ -91,6 +91,10 @@ public class KafkaClients {
     return new KafkaConsumer<>(merged);
   }
 
+  BrokerClient createBrokerClient() {
+    return new BrokerClient(new ConsumerConfig(createConsumerProperties()));
+  }
+
   MetadataReader createMetadataReader() {
     return new MetadataReader(new ConsumerConfig(createConsumerProperties()));
   }

@@ -71,6 +71,7 @@ final class KafkaSource implements Connector {
   private final InvalidRecordPolicy invalidRecordPolicy;
   private final MetadataReader metadataReader;
   private final Format3SourceState format3State;
+  private final CommittedDigests committedDigests;
   private KafkaConsumer<byte[], byte[]> consumer;
   private ConnectionCounter openedConnections;
   private long topicFingerprint;
@@ -113,6 +114,12 @@ final class KafkaSource implements Connector {
     openedConnections = ConnectionCounter.ofOpenedConnections(consumer.metrics());
     format3State = new Format3SourceState(suffix -> openProducer(suffix, 1, () -> {}));
     metadataReader = clients.createMetadataReader();
+    committedDigests =
+        new CommittedDigests(
+            clients.createBrokerClient(),
+            admin,
+            "dockslip/" + client.getPlacement().clusterId() + "/" + settings.name(),
+            settings.topic());
     invalidRecordPolicy = new InvalidRecordPolicy(settings, clients, admin, stopRequest);
   }
 
@@ -143,6 +150,7 @@ final class KafkaSource implements Connector {
         claim.checkNotFenced().join();
         LOGGER.warn(
             "Source {} opens its producers again: {}", settings.name(), exception.getMessage());
+        committedDigests.disconnect();
         partitions.removeIf(partition -> partition.getTopicPartition().partition() > 0);
         topic = describeUnchangedTopic();
       }
@@ -188,6 +196,9 @@ final class KafkaSource implements Connector {
       }
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
+        if (!committedDigests.tryCommit(collectDigests())) {
+          seekPartitions();
+        }
         partitions.forEach(SourcePartition::updatePosition);
       }
       if (System.nanoTime() - checkTimeNanos >= 0) {
@@ -373,9 +384,49 @@ final class KafkaSource implements Connector {
     consumer.assign(partitions.stream().map(SourcePartition::getTopicPartition).toList());
   }
 
-  private void seekPartitions() {
+  /** Discards the unsubmitted records, and compares the log if Kafka may have been restored. */
+  private void seekPartitions() throws InterruptedException {
+    if (!committedDigests.tryCommit(collectDigests())) {
+      KafkaRequests.retryRequest(
+          "compare topic " + settings.topic() + " with its committed offsets",
+          stopRequest,
+          () -> {
+            committedDigests.connect(this::compareLogs);
+            return true;
+          });
+    }
     partitions.forEach(
         partition -> consumer.seek(partition.getTopicPartition(), partition.prepareSeek()));
+  }
+
+  private Map<Integer, LogDigest> collectDigests() {
+    Map<Integer, LogDigest> digests = new HashMap<>();
+    for (SourcePartition partition : partitions) {
+      if (!partition.getDigest().isEmpty()) {
+        digests.put(partition.getTopicPartition().partition(), partition.getDigest());
+      }
+    }
+    return digests;
+  }
+
+  private void compareLogs(Map<Integer, LogDigest> digests) throws InterruptedException {
+    describeUnchangedTopic();
+    List<LogComparison> comparisons =
+        partitions.stream()
+            .map(
+                partition ->
+                    LogComparison.create(
+                        partition.getTopicPartition(),
+                        partition.getDigest(),
+                        digests.get(partition.getTopicPartition().partition())))
+            .filter(LogComparison::hasUncommittedRecords)
+            .toList();
+    if (!comparisons.isEmpty()) {
+      try (KafkaConsumer<byte[], byte[]> reader = clients.createConsumer()) {
+        comparisons.forEach(
+            comparison -> comparison.compareRecords(reader, skipsDeletedRecords, stopRequest));
+      }
+    }
   }
 
   /** Compaction leaves no trace of the unread records that it removes. */
@@ -461,6 +512,7 @@ final class KafkaSource implements Connector {
   @Override
   public void close() {
     try {
+      var _ = committedDigests.tryCommit(collectDigests());
       storePositions(hasStoredTokens ? partitions : List.of())
           .orTimeout(FINAL_UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
           .join();
@@ -473,6 +525,7 @@ final class KafkaSource implements Connector {
     invalidRecordPolicy.close();
     consumer.close();
     metadataReader.close();
+    committedDigests.close();
     admin.close(Duration.ZERO);
   }
 }

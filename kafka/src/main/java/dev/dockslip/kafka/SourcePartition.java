@@ -62,6 +62,7 @@ final class SourcePartition {
   private long startOffset;
   private LeaderEpoch leaderEpoch;
   private @Nullable RecordChecksum lastRecord;
+  private LogDigest digest;
 
   /** The record that the consumer must return again since its last seek. */
   private @Nullable RecordChecksum expectedRecord;
@@ -93,6 +94,7 @@ final class SourcePartition {
     startOffset = token.startOffset();
     leaderEpoch = token.leaderEpoch();
     lastRecord = skipsTruncationCheck ? null : token.lastRecord();
+    digest = skipsTruncationCheck ? LogDigest.EMPTY : token.digest();
     submittedEndOffset = producer.getHighestPosition();
     reportLag(OptionalLong.empty());
     resumeOffset = findResumeOffset();
@@ -121,6 +123,10 @@ final class SourcePartition {
 
   TopicPartition getTopicPartition() {
     return topicPartition;
+  }
+
+  LogDigest getDigest() {
+    return digest;
   }
 
   /** Returns the lowest offset that no instance has passed. */
@@ -190,6 +196,7 @@ final class SourcePartition {
         if (record.offset() >= nextOffset) {
           submitRecord(record);
           lastHandled = record;
+          digest = digest.withRecord(record);
         } else if (!RecordChecksum.compute(record).equals(lastRecord)) {
           throw createReplacementException(record.offset());
         }
@@ -286,7 +293,8 @@ final class SourcePartition {
   /** Completes once every submitted record is durable, and the next offset and token are stored. */
   CompletableFuture<Void> storePosition() {
     long offset = nextOffset;
-    byte[] token = new SourceToken(topicFingerprint, startOffset, leaderEpoch, lastRecord).encode();
+    byte[] token =
+        new SourceToken(topicFingerprint, startOffset, leaderEpoch, lastRecord, digest).encode();
     storedOffset = offset;
     positionUpdate = positionUpdate.thenCompose(_ -> advancePosition(offset, token));
     return positionUpdate;

@@ -11,18 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset where the first run began, or {@link #UNKNOWN_OFFSET}. A recovery can lower
  *     the position below it
  * @param lastRecord the last record that was read, or null if there is none or Kafka has deleted it
+ * @param digest covers the records that were read
  */
 record SourceToken(
     long topicFingerprint,
     long startOffset,
     LeaderEpoch leaderEpoch,
-    @Nullable RecordChecksum lastRecord) {
+    @Nullable RecordChecksum lastRecord,
+    LogDigest digest) {
   static final long UNKNOWN_OFFSET = -1;
   private static final int VERSION = 1;
 
   /** Returns the token of a topic partition of which nothing was read. */
   static SourceToken createInitial(long topicFingerprint) {
-    return new SourceToken(topicFingerprint, /* startOffset= */ 0, LeaderEpoch.UNKNOWN, null);
+    return new SourceToken(
+        topicFingerprint, /* startOffset= */ 0, LeaderEpoch.UNKNOWN, null, LogDigest.EMPTY);
   }
 
   static SourceToken decode(byte[] bytes) {
@@ -36,7 +39,8 @@ record SourceToken(
         reader.readLong(),
         reader.readLong(),
         new LeaderEpoch(reader.readVarint()),
-        reader.readBoolean() ? new RecordChecksum(reader.readVarint(), reader.readInt()) : null);
+        reader.readBoolean() ? new RecordChecksum(reader.readVarint(), reader.readInt()) : null,
+        new LogDigest(reader.readVarint(), reader.readVarint(), reader.readLong()));
   }
 
   byte[] encode() {
@@ -50,6 +54,10 @@ record SourceToken(
     if (lastRecord != null) {
       writer.writeVarint(lastRecord.offset()).writeInt(lastRecord.checksum());
     }
-    return writer.toByteArray();
+    return writer
+        .writeVarint(digest.startOffset())
+        .writeVarint(digest.endOffset())
+        .writeLong(digest.hash())
+        .toByteArray();
   }
 }

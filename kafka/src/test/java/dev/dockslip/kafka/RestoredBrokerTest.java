@@ -11,8 +11,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,12 +25,14 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * A source has applied 4 records. The broker is restored, with its metadata, from a backup that has
- * the first 2, and receives 4 new ones in a leader epoch that it has used before.
+ * the first 2, and receives 4 new ones in a leader epoch that it has used before. The record at the
+ * source's last offset is the same in both logs, even in its timestamp.
  */
 @ExtendWith(KafkaFixture.Resolver.class)
 @Timeout(180)
 class RestoredBrokerTest {
   private final String topic = "restored-" + UUID.randomUUID();
+  private final long timestampMillis = System.currentTimeMillis();
   private final KafkaFixture fixture;
   private final Path directory;
   private final LocalBroker broker;
@@ -46,7 +51,8 @@ class RestoredBrokerTest {
     broker.close();
     copyDirectory(directory.resolve("logs"), directory.resolve("backup"));
     broker.restart();
-    sendPings(broker, topic, 0, 2);
+    sendPing("lost");
+    sendPing("repeated");
   }
 
   @AfterEach
@@ -75,6 +81,22 @@ class RestoredBrokerTest {
                 new KafkaSource(
                     settings, false, true, fixture.client, broker.getClients(), stop))) {
       source.expectWhileRunning("6 events", () -> fixture.readEventCount(topic) == 6);
+    }
+  }
+
+  @Test
+  void stopsIfKafkaHasDeletedTheRecordsThatReplacedLostOnes() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
+      source.expectWhileRunning("4 events", () -> fixture.readEventCount(topic) == 4);
+    }
+    restoreBroker();
+    try (var admin = broker.getClients().createAdmin()) {
+      var deletion = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(4));
+      admin.deleteRecords(deletion).all().get();
+    }
+
+    try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
+      source.expectFailure("--skip-deleted-records", () -> fixture.readEventCount(topic) > 4);
     }
   }
 
@@ -120,7 +142,17 @@ class RestoredBrokerTest {
     Files.move(directory.resolve("logs"), directory.resolve("lost"));
     Files.move(directory.resolve("backup"), directory.resolve("logs"));
     broker.restart();
-    sendPings(broker, topic, 0, 4);
+    sendPing("new");
+    sendPing("repeated");
+    sendPings(broker, topic, 0, 2);
+  }
+
+  private void sendPing(String eventId) throws InterruptedException {
+    ProducerRecord<byte[], byte[]> ping = KafkaFixture.createPing(topic, topic, eventId);
+    try (var producer = broker.getClients().createProducer(null)) {
+      KafkaRequests.awaitResult(
+          producer.send(new ProducerRecord<>(topic, 0, timestampMillis, ping.key(), ping.value())));
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

@@ -125,6 +125,30 @@ class SourceRecoveryTest {
   }
 
   @Test
+  void continuesInAnIntactLogAfterKafkaHasExpiredItsConsumerGroup() throws Exception {
+    sendPings(fixture.broker, topic, 0, 2);
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 3);
+    }
+    String groupId = "dockslip/" + fixture.client.getPlacement().clusterId() + "/" + topic;
+    fixture.admin.deleteConsumerGroups(List.of(groupId)).all().get();
+    sendPings(fixture.broker, topic, 0, 1);
+
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, 4);
+    }
+    assertThat(
+            fixture
+                .admin
+                .listConsumerGroupOffsets(groupId)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0))
+                .offset())
+        .isEqualTo(4);
+  }
+
+  @Test
   void readsACompactedTopicOnlyIfAllowed() throws Exception {
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
       expectEventCount(source, 1);

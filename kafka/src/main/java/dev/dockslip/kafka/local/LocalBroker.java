@@ -144,6 +144,7 @@ public final class LocalBroker implements AutoCloseable {
     settings.put("log.dirs", directory.resolve("logs").toAbsolutePath().toString());
     settings.put("auto.create.topics.enable", "false");
     settings.put("log.cleaner.dedupe.buffer.size", Integer.toString(8 << 20));
+    settings.put("offsets.topic.num.partitions", "1");
     settings.put("offsets.topic.replication.factor", "1");
     settings.put("transaction.state.log.replication.factor", "1");
     settings.put("transaction.state.log.min.isr", "1");

@@ -1,0 +1,160 @@
+package dev.dockslip.kafka;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a source's digests in Kafka, as the offsets of a consumer group. A restore of Kafka rolls
+ * them back with the topic, so the log is unchanged as far as a committed digest reaches.
+ *
+ * <p>A commit must not reach a restored cluster before the log has been compared. It therefore uses
+ * only the connection on which the digests were read, which a restore closes.
+ */
+final class CommittedDigests implements AutoCloseable {
+  private static final Pattern METADATA_PATTERN = Pattern.compile("(\\d+)/(-?\\d+)");
+
+  private final BrokerClient client;
+  private final Admin admin;
+  private final String groupId;
+  private final String topic;
+
+  /** The broker that takes commits, or null if the digests must be read again first. */
+  private @Nullable Node coordinator;
+
+  /** Compares the log with the digests, whose keys are partition numbers. */
+  @FunctionalInterface
+  interface Verifier {
+    void verifyLog(Map<Integer, LogDigest> committedDigests) throws InterruptedException;
+  }
+
+  CommittedDigests(BrokerClient client, Admin admin, String groupId, String topic) {
+    this.client = client;
+    this.admin = admin;
+    this.groupId = groupId;
+    this.topic = topic;
+  }
+
+  /** Reads the digests, and allows commits once {@code verifier} has accepted them. */
+  void connect(Verifier verifier) throws InterruptedException {
+    coordinator = null;
+    Node broker = findCoordinator();
+    client.connect(broker);
+    verifier.verifyLog(readDigests(broker));
+    coordinator = broker;
+  }
+
+  /** Refuses commits until the next {@link #connect}. */
+  void disconnect() {
+    coordinator = null;
+  }
+
+  /** Returns true only if Kafka cannot have been restored since {@link #connect}. */
+  boolean tryCommit(Map<Integer, LogDigest> digests) {
+    Node broker = coordinator;
+    if (broker == null) {
+      return false;
+    }
+    List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
+    digests.forEach(
+        (partition, digest) ->
+            partitions.add(
+                new OffsetCommitRequestPartition()
+                    .setPartitionIndex(partition)
+                    .setCommittedOffset(digest.endOffset())
+                    .setCommittedMetadata(digest.startOffset() + "/" + digest.hash())));
+    var request =
+        new OffsetCommitRequestData()
+            .setGroupId(groupId)
+            .setTopics(
+                List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
+    coordinator = null;
+    try {
+      sendRequest(broker, OffsetCommitRequest.Builder.forTopicNames(request));
+    } catch (RetriableException _) {
+      return false;
+    }
+    coordinator = broker;
+    return true;
+  }
+
+  private Node findCoordinator() throws InterruptedException {
+    List<Node> brokers = List.copyOf(KafkaRequests.awaitResult(admin.describeCluster().nodes()));
+    if (brokers.isEmpty()) {
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception("no broker is registered");
+    }
+    Node broker = brokers.get(ThreadLocalRandom.current().nextInt(brokers.size()));
+    client.connect(broker);
+    var request = new FindCoordinatorRequestData().setKey(groupId);
+    var response =
+        (FindCoordinatorResponse) sendRequest(broker, new FindCoordinatorRequest.Builder(request));
+    var found = response.coordinators().getFirst();
+    return new Node(found.nodeId(), found.host(), found.port());
+  }
+
+  private Map<Integer, LogDigest> readDigests(Node broker) {
+    var group = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(null);
+    var request = new OffsetFetchRequestData().setGroups(List.of(group));
+    var response =
+        (OffsetFetchResponse)
+            sendRequest(broker, OffsetFetchRequest.Builder.forTopicNames(request, false));
+    Map<Integer, LogDigest> digests = new HashMap<>();
+    for (var committedTopic : response.group(groupId).topics()) {
+      for (var partition : committedTopic.partitions()) {
+        // An offset that one of Kafka's tools has set has no digest.
+        Matcher matcher = METADATA_PATTERN.matcher(String.valueOf(partition.metadata()));
+        if (committedTopic.name().equals(topic) && matcher.matches()) {
+          digests.put(
+              partition.partitionIndex(),
+              new LogDigest(
+                  Long.parseLong(matcher.group(1)),
+                  partition.committedOffset(),
+                  Long.parseLong(matcher.group(2))));
+        }
+      }
+    }
+    return digests;
+  }
+
+  private AbstractResponse sendRequest(Node broker, AbstractRequest.Builder<?> request) {
+    AbstractResponse response = client.sendRequest(broker, request);
+    for (Errors error : response.errorCounts().keySet()) {
+      if (error == Errors.GROUP_AUTHORIZATION_FAILED) {
+        throw new IllegalStateException(
+            "the source needs the Read permission for consumer group " + groupId);
+      }
+      if (error != Errors.NONE) {
+        throw error.exception(
+            "%s of group %s failed: %s".formatted(request.apiKey().name, groupId, error.message()));
+      }
+    }
+    return response;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.dockslip.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads again the records of a topic partition that a source has read, but that no {@link
+ * CommittedDigests committed digest} covers. These are about a second's, unless Kafka was restored.
+ *
+ * @param readDigest covers what the source has read
+ * @param committedDigest its prefix that Kafka still has
+ */
+record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest committedDigest) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogComparison.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+
+  static LogComparison create(
+      TopicPartition partition, LogDigest readDigest, @Nullable LogDigest committedDigest) {
+    long startOffset = readDigest.startOffset();
+    return new LogComparison(
+        partition,
+        readDigest,
+        committedDigest != null && committedDigest.startOffset() == startOffset
+            ? committedDigest
+            : new LogDigest(startOffset, startOffset, 0));
+  }
+
+  boolean hasUncommittedRecords() {
+    return committedDigest.endOffset() < readDigest.endOffset();
+  }
+
+  /** Throws {@link IllegalStateException} unless the log is known to be unchanged. */
+  void compareRecords(
+      Consumer<byte[], byte[]> consumer, boolean skipsDeletedRecords, Future<?> stopRequest) {
+    LOGGER.info("Comparing {} with what was read", describeOffsets());
+    consumer.assign(List.of(partition));
+    if (requireNonNull(consumer.endOffsets(List.of(partition)).get(partition))
+        < readDigest.endOffset()) {
+      throw SourcePartition.createTruncationException(partition, readDigest.endOffset());
+    }
+    try {
+      if (!computeDigest(consumer, stopRequest).equals(readDigest)) {
+        throw new IllegalStateException(
+            describeOffsets()
+                + " no longer hold what the source has read there, so Kafka has lost records, as after a restore; new records at those offsets would count as duplicates");
+      }
+    } catch (OffsetOutOfRangeException exception) {
+      if (!skipsDeletedRecords) {
+        throw new IllegalStateException(
+            describeOffsets()
+                + " were deleted, and the source's consumer group does not cover them, so a restore of Kafka may have replaced them with unread records; to continue, run once with --skip-deleted-records",
+            exception);
+      }
+      LOGGER.warn("Cannot compare {}, which Kafka has deleted", describeOffsets());
+    }
+  }
+
+  private LogDigest computeDigest(Consumer<byte[], byte[]> consumer, Future<?> stopRequest) {
+    LogDigest digest = committedDigest;
+    consumer.seek(partition, digest.endOffset());
+    while (consumer.position(partition) < readDigest.endOffset()) {
+      if (stopRequest.isDone()) {
+        throw new CancellationException("stopped while comparing " + describeOffsets());
+      }
+      for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+        if (record.offset() < readDigest.endOffset()) {
+          digest = digest.withRecord(record);
+        }
+      }
+    }
+    return digest;
+  }
+
+  private String describeOffsets() {
+    return "offsets %d to %d of %s"
+        .formatted(committedDigest.endOffset(), readDigest.endOffset() - 1, partition);
+  }
+}
