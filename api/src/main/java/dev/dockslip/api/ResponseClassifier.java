@@ -39,9 +39,24 @@ public interface ResponseClassifier {
    * The default classifier. It also follows the headers with which Stripe, and services that
    * imitate it, mark a stored error ({@code Idempotent-Replayed}) and advise for or against a retry
    * ({@code Stripe-Should-Retry}).
+   *
+   * <p>To a {@code GET} or {@code DELETE}, 404 is an answer instead of a missing route. A {@code
+   * GET} has no effect, so the refusal of one attempt holds for its call.
    */
   static Verdict classifyByStatus(ServiceResponse response) {
-    Verdict verdict = classifyStatusCode(response.status());
+    String method = response.request() == null ? "POST" : response.request().method();
+    boolean isMissingResource =
+        response.status() == 404 && (method.equals("GET") || method.equals("DELETE"));
+    Verdict verdict =
+        applyRetryHeaders(
+            response,
+            isMissingResource ? Verdict.ATTEMPT_REFUSED : classifyStatusCode(response.status()));
+    return verdict == Verdict.ATTEMPT_REFUSED && method.equals("GET")
+        ? Verdict.CALL_REFUSED
+        : verdict;
+  }
+
+  private static Verdict applyRetryHeaders(ServiceResponse response, Verdict verdict) {
     if (response.status() < 400) {
       return verdict;
     }

@@ -6,6 +6,7 @@ import dev.dockslip.api.Service;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceFunction;
 import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.api.rest.RestEnvelope;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,9 @@ final class FakeServices {
       AttemptResult result = runFunction(fake, key, request);
       if (result instanceof AttemptResult.Refused(int status, byte[] body)
           && service.endpoint() instanceof ServiceEndpoint.Http http
-          && http.classifier().classify(new ServiceResponse(status, List.of(), body))
+          && http.classifier()
+                  .classify(
+                      new ServiceResponse(status, List.of(), body, RestEnvelope.tryDecode(request)))
               == ResponseClassifier.Verdict.CALL_REFUSED) {
         result = new AttemptResult.Definite(status, body);
       }
@@ -79,7 +82,7 @@ final class FakeServices {
             call ->
                 new ServiceCall<>(
                     call.callId(),
-                    service.requestCodec().decode(call.request()),
+                    service.requestCodec().decode(RestEnvelope.unescapeBody(call.request())),
                     call.attemptCount()))
         .toList();
   }

@@ -86,6 +86,13 @@ public final class JsonCodec<T> implements Codec<T> {
         : getCodec(REPLY_CODECS, value.getClass()).encode(value);
   }
 
+  /** Like {@link #encodeOneWay}, for a {@code value} that has no declared type. */
+  public static byte[] encodeRequestBody(Object value) {
+    @SuppressWarnings("unchecked") // The codec is that of a supertype of the value's class.
+    JsonCodec<Object> codec = (JsonCodec<Object>) REPLY_CODECS.get(value.getClass());
+    return codec.encodeOneWay(value);
+  }
+
   @Override
   public byte[] encode(T value) {
     CodecScope.getCurrent().recordEncoding(this);

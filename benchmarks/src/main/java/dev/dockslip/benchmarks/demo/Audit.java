@@ -2,7 +2,6 @@ package dev.dockslip.benchmarks.demo;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.api.Service;
 import dev.dockslip.examples.freight.HubUpdate;
 import dev.dockslip.examples.freight.Services;
 import dev.dockslip.examples.freight.Shipment;
@@ -83,16 +82,14 @@ record Audit(
         trip ->
             comparison.addExpected(
                 trip.shipmentId(), trip.tender().driverPhone(), getExpectedTimerCount(trip)));
-    decodeDistinctRequests(ServiceName.TEXTS, Services.TEXTS)
-        .forEach(request -> comparison.addObserved(request.shipmentId(), request.recipient(), 1));
+    addObservedCalls(comparison, ServiceName.TEXTS, "To");
     return comparison;
   }
 
   private Comparison compareHolds() {
     Comparison comparison = new Comparison("payment holds");
     trips.forEach(trip -> comparison.addExpected(trip.shipmentId(), trip.tender().carrierId(), 1));
-    decodeDistinctRequests(ServiceName.PAYMENTS, Services.PAYMENTS)
-        .forEach(request -> comparison.addObserved(request.shipmentId(), request.carrierId(), 1));
+    addObservedCalls(comparison, ServiceName.PAYMENTS, "metadata[carrier_id]");
     return comparison;
   }
 
@@ -102,8 +99,7 @@ record Audit(
         trip ->
             comparison.addExpected(
                 trip.shipmentId(), trip.tender().hubId(), trip.isDelivered() ? 1 : 0));
-    decodeDistinctRequests(ServiceName.DOCKS, Services.DOCKS)
-        .forEach(request -> comparison.addObserved(request.shipmentId(), request.hubId(), 1));
+    addObservedCalls(comparison, ServiceName.DOCKS, "hub_id");
     return comparison;
   }
 
@@ -159,21 +155,24 @@ record Audit(
     return shipmentUpdates.stream().filter(update -> update.cause() == cause);
   }
 
-  /** Returns one request for each distinct id and body that the service saw, executed or not. */
-  private <Q> Stream<Q> decodeDistinctRequests(ServiceName name, Service<Q, ?> service) {
+  /** Adds one observation for each distinct id and body that the service saw, executed or not. */
+  private void addObservedCalls(Comparison comparison, ServiceName name, String parameterName) {
     Set<List<String>> seenCalls = new HashSet<>();
-    return attempts.stream()
+    attempts.stream()
         .filter(
             attempt ->
                 attempt.service() == name && seenCalls.add(List.of(attempt.id(), attempt.body())))
-        .map(attempt -> attempt.decodeRequest(service));
+        .forEach(
+            attempt ->
+                comparison.addObserved(
+                    decodeShipmentId(attempt), attempt.getParameter(parameterName), 1));
   }
 
   private static String decodeShipmentId(Attempt attempt) {
     return switch (attempt.service()) {
-      case TEXTS -> attempt.decodeRequest(Services.TEXTS).shipmentId();
-      case PAYMENTS -> attempt.decodeRequest(Services.PAYMENTS).shipmentId();
-      case DOCKS -> attempt.decodeRequest(Services.DOCKS).shipmentId();
+      case TEXTS -> attempt.getParameter("Body").replaceFirst(".* shipment (.*)\\.", "$1");
+      case PAYMENTS -> attempt.getParameter("metadata[shipment_id]");
+      case DOCKS -> attempt.getParameter("shipment_id");
     };
   }
 }

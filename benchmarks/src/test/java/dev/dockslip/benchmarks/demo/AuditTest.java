@@ -46,7 +46,7 @@ class AuditTest {
                   0,
                   ServiceName.TEXTS,
                   "call-2",
-                  "{\"shipment_id\":\"SHP-1\",\"recipient\":\"+15550100\"}",
+                  "{\"Body\":\"Please check in for shipment SHP-1.\",\"To\":\"+15550100\"}",
                   true,
                   200,
                   "{\"id\":\"text-1\"}")));
@@ -108,7 +108,7 @@ class AuditTest {
         0,
         ServiceName.PAYMENTS,
         callId,
-        "{\"shipment_id\":\"SHP-1\",\"carrier_id\":\"CAR-1\"}",
+        "{\"metadata[shipment_id]\":\"SHP-1\",\"metadata[carrier_id]\":\"CAR-1\"}",
         executed,
         200,
         "{\"id\":\"hold-1\"}");

@@ -3,6 +3,7 @@ package dev.dockslip.engine.invocation;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.codec.JsonCodec;
+import dev.dockslip.api.rest.RestEnvelope;
 import dev.dockslip.protocol.Limits;
 import java.util.Arrays;
 
@@ -16,7 +17,8 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
     } else {
       body = codec.encode(value);
     }
-    return new EncodedRequest<>(codec, value, Limits.checkPayload("request", body));
+    byte[] journaledBody = codec instanceof RestEnvelope ? body : RestEnvelope.escapeBody(body);
+    return new EncodedRequest<>(codec, value, Limits.checkPayload("request", journaledBody));
   }
 
   /**

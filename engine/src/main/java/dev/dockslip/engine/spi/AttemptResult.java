@@ -10,6 +10,7 @@ import dev.dockslip.api.CallResult;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.api.rest.RestEnvelope;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -98,7 +99,9 @@ public sealed interface AttemptResult {
     try {
       return new Definite(
           0,
-          requireNonNull(endpoint.function().call(callId, request), "the function returned null"));
+          requireNonNull(
+              endpoint.function().call(callId, RestEnvelope.unescapeBody(request)),
+              "the function returned null"));
     } catch (CallRefusedException refusal) {
       return refusal.isForWholeCall()
           ? new Definite(refusal.getStatus(), refusal.getBodyBytes())

@@ -9,6 +9,7 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.OAuthClientCredentials;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
@@ -107,12 +108,20 @@ public final class ApplicationBoundary {
   private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint, Duration timeout) {
     // Record patterns, so that a new component cannot be left out.
     return switch (endpoint) {
-      case ServiceEndpoint.Http(var uri, var headers, var callIdHeader, var classifier) ->
+      case ServiceEndpoint.Http(
+              var uri,
+              var headers,
+              var callIdHeader,
+              var classifier,
+              var oauth,
+              var redactedProperties) ->
           new ServiceEndpoint.Http(
               uri,
               () -> callOnNetworkThread(timeout, headers),
               callIdHeader,
-              wrapClassifier(classifier, timeout));
+              wrapClassifier(classifier, timeout),
+              oauth == null ? null : wrapCredentials(oauth, timeout),
+              redactedProperties);
       case ServiceEndpoint.Local(var function) ->
           new ServiceEndpoint.Local(
               (callId, request) -> {
@@ -121,6 +130,15 @@ public final class ApplicationBoundary {
                 }
               });
     };
+  }
+
+  private OAuthClientCredentials wrapCredentials(OAuthClientCredentials oauth, Duration timeout) {
+    return new OAuthClientCredentials(
+        oauth.tokenUri(),
+        oauth.clientId(),
+        () -> callOnNetworkThread(timeout, oauth.clientSecret()),
+        oauth.parameters(),
+        oauth.sendsCredentialsInBody());
   }
 
   private ResponseClassifier wrapClassifier(ResponseClassifier classifier, Duration timeout) {

@@ -1,6 +1,8 @@
 package dev.dockslip.server.calls;
 
 import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.RestRequest;
+import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one response, and turns it into the result of its attempt. Netty's aggregator does not
@@ -28,10 +31,17 @@ final class HttpResponseReader {
   private static final Set<Integer> STATUSES_WITHOUT_BODY = Set.of(204, 205, 304);
 
   private final HttpResponse head;
+  private final ResponseClassifier classifier;
+  private final Set<String> redactedProperties;
+  private final @Nullable RestRequest request;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-  HttpResponseReader(HttpResponse head) {
+  HttpResponseReader(
+      HttpResponse head, ServiceEndpoint.Http endpoint, @Nullable RestRequest request) {
     this.head = head;
+    classifier = endpoint.classifier();
+    redactedProperties = endpoint.redactedProperties();
+    this.request = request;
   }
 
   /** Appends {@code content} to the body. Returns false instead if that would exceed the limit. */
@@ -58,22 +68,24 @@ final class HttpResponseReader {
         : Long.MAX_VALUE;
   }
 
-  AttemptResult classifyResponse(ResponseClassifier classifier) {
+  AttemptResult classifyResponse() {
     try {
       ServiceResponse response =
           new ServiceResponse(
               head.status().code(),
               head.headers().entries(),
-              HttpBodyDecoder.decodeBody(head.headers(), body.toByteArray()));
+              JsonRedaction.redactProperties(
+                  HttpBodyDecoder.decodeBody(head.headers(), body.toByteArray()),
+                  redactedProperties),
+              request);
       return isEndVerified() || classifier.isBodyComplete(response)
           ? AttemptResult.classifyHttpResponse(classifier, response, parseRetryAfterMillis())
           : classifyHead(
-              classifier,
               "the body may be truncated, because the connection closed after "
                   + body.size()
                   + " bytes without a Content-Length; see ResponseClassifier.isBodyComplete");
     } catch (IOException exception) {
-      return classifyHead(classifier, String.valueOf(exception.getMessage()));
+      return classifyHead(String.valueOf(exception.getMessage()));
     } catch (Exception | Error exception) {
       return describeClassifierFailure(exception);
     }
@@ -83,9 +95,9 @@ final class HttpResponseReader {
    * Classifies a response whose body is unusable for {@code reason}. Its head alone can show that
    * the request was not processed, if the default classifier agrees with the service's.
    */
-  AttemptResult classifyHead(ResponseClassifier classifier, String reason) {
+  AttemptResult classifyHead(String reason) {
     ServiceResponse response =
-        new ServiceResponse(head.status().code(), head.headers().entries(), new byte[0]);
+        new ServiceResponse(head.status().code(), head.headers().entries(), new byte[0], request);
     ResponseClassifier.Verdict verdict = ResponseClassifier.classifyByStatus(response);
     String description = "HTTP status " + response.status() + ": " + reason;
     try {

@@ -47,6 +47,19 @@ record HttpRoute(
         usesProxy ? (InetSocketAddress) proxy.address() : null);
   }
 
+  /** Appends an encoded {@code path} and {@code query}, which may be empty, to the URI's own. */
+  String extendTarget(String path, String query) {
+    String[] parts = requestTarget.split("\\?", 2);
+    String basePath =
+        !path.isEmpty() && parts[0].endsWith("/")
+            ? parts[0].substring(0, parts[0].length() - 1)
+            : parts[0];
+    String baseQuery = parts.length > 1 ? parts[1] : "";
+    String fullQuery =
+        baseQuery.isEmpty() || query.isEmpty() ? baseQuery + query : baseQuery + "&" + query;
+    return basePath + path + (fullQuery.isEmpty() ? "" : "?" + fullQuery);
+  }
+
   /** Unlike {@link URI}, {@link URL} parses a host name with an underscore. */
   private static URL convertToUrl(URI uri) {
     try {

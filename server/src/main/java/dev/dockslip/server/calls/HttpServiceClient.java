@@ -1,28 +1,24 @@
 package dev.dockslip.server.calls;
 
-import dev.dockslip.api.CallIdHeader;
+import dev.dockslip.api.CallNotProcessedException;
+import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.api.rest.RestEnvelope;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.TraceContext;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,27 +29,31 @@ import org.jspecify.annotations.Nullable;
  * delays its own service alone.
  */
 final class HttpServiceClient {
-  private static final AsciiString USER_AGENT = AsciiString.cached("Dockslip");
-
   private final ServiceEndpoint.Http endpoint;
   private final Duration timeout;
-  private final HttpRoute route;
-
-  /**
-   * A service may close an idle connection just as a request is written, which looks like a lost
-   * response. A call that cannot be repeated therefore gets a new connection.
-   */
-  private final boolean reusesConnections;
-
+  private final HttpRequestFactory requests;
+  private final @Nullable AccessTokens tokens;
   private final EventLoop eventLoop;
   private final AtomicInteger queuedAttemptCount = new AtomicInteger();
   private final HttpConnectionPool pool;
 
   HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, ServicePolicy policy) {
+    this(serviceName, endpoint, policy, /* tokens= */ null);
+  }
+
+  HttpServiceClient(
+      String serviceName,
+      ServiceEndpoint.Http endpoint,
+      ServicePolicy policy,
+      @Nullable AccessTokens tokens) {
     this.endpoint = endpoint;
+    this.tokens = tokens;
     timeout = policy.timeout();
-    reusesConnections = !policy.isAtMostOnce();
-    route = HttpRoute.of(endpoint.uri());
+    // A service may close an idle connection just as a request is written, which looks like a lost
+    // response. A call that cannot be repeated therefore gets a new connection.
+    boolean reusesConnections = !policy.isAtMostOnce();
+    HttpRoute route = HttpRoute.of(endpoint.uri());
+    requests = new HttpRequestFactory(endpoint, route, reusesConnections);
     eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1,
@@ -70,8 +70,14 @@ final class HttpServiceClient {
     eventLoop.execute(
         () -> {
           queuedAttemptCount.decrementAndGet();
-          startAttempt(callId, body, traceContext, startNanos, callback);
+          runWithToken(
+              callback,
+              token -> startAttempt(callId, body, traceContext, token, startNanos, callback));
         });
+  }
+
+  Executor getExecutor() {
+    return eventLoop;
   }
 
   /** Returns the attempts that wait for the thread. */
@@ -83,15 +89,45 @@ final class HttpServiceClient {
     eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1000);
   }
 
+  private void runWithToken(
+      ResponseReceiver callback, Consumer<AccessTokens.@Nullable Token> action) {
+    if (tokens == null) {
+      action.accept(null);
+      return;
+    }
+    var _ =
+        tokens
+            .getToken()
+            .whenCompleteAsync(
+                (token, failure) -> {
+                  if (failure == null) {
+                    action.accept(token);
+                  } else {
+                    CallNotProcessedException cause = AccessTokens.describeFailure(failure);
+                    callback.accept(
+                        new AttemptResult.NotProcessed(
+                            "cannot get an access token: " + cause.getMessage(),
+                            cause.getRetryAfter().toMillis()));
+                  }
+                },
+                eventLoop);
+  }
+
   private void startAttempt(
       String callId,
       byte[] body,
       @Nullable TraceContext traceContext,
+      AccessTokens.@Nullable Token token,
       long startNanos,
       ResponseReceiver callback) {
+    RestRequest restRequest = RestEnvelope.tryDecode(body);
     FullHttpRequest request;
     try {
-      request = createRequest(callId, body, traceContext);
+      request =
+          restRequest == null
+              ? requests.createPlainRequest(RestEnvelope.unescapeBody(body))
+              : requests.createRestRequest(restRequest);
+      requests.addAttemptHeaders(request, callId, traceContext, token);
     } catch (Exception | Error exception) {
       // The message may quote a credential, and the reason is logged and journaled.
       callback.accept(
@@ -101,7 +137,19 @@ final class HttpServiceClient {
     }
     sendRequest(
         new HttpServiceConnection.Attempt(
-            request, startNanos, timeout, endpoint.classifier(), callback));
+            request,
+            restRequest,
+            startNanos,
+            timeout,
+            endpoint,
+            () -> rejectToken(token),
+            callback));
+  }
+
+  private void rejectToken(AccessTokens.@Nullable Token token) {
+    if (tokens != null && token != null) {
+      tokens.rejectToken(token);
+    }
   }
 
   /**
@@ -131,40 +179,5 @@ final class HttpServiceClient {
                 connection.getNow().sendRequest(attempt);
               }
             });
-  }
-
-  private FullHttpRequest createRequest(
-      String callId, byte[] body, @Nullable TraceContext traceContext) {
-    FullHttpRequest request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.POST,
-            route.requestTarget(),
-            Unpooled.wrappedBuffer(body));
-    HttpHeaders headers = request.headers();
-    headers.set(HttpHeaderNames.HOST, route.authority());
-    headers.set(HttpHeaderNames.USER_AGENT, USER_AGENT);
-    // Without this header, any coding is allowed. A compressed body needs 1 MiB of reserved memory.
-    headers.set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
-    if (route.authorization() != null) {
-      headers.set(HttpHeaderNames.AUTHORIZATION, route.authorization());
-    }
-    if (!reusesConnections) {
-      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
-    headers.set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-    if (traceContext != null) {
-      headers.set(TraceContext.TRACEPARENT_HEADER, traceContext.traceparent());
-      if (!traceContext.tracestate().isEmpty()) {
-        headers.set(TraceContext.TRACESTATE_HEADER, traceContext.tracestate());
-      }
-    }
-    endpoint.headers().get().forEach(headers::set);
-    // Set last, so that the application cannot change the call's identity or framing.
-    headers.remove(HttpHeaderNames.TRANSFER_ENCODING);
-    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-    CallIdHeader callIdHeader = endpoint.callIdHeader();
-    headers.set(callIdHeader.name(), callIdHeader.formatValue(callId));
-    return request;
   }
 }

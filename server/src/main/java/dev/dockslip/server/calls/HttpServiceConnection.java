@@ -2,7 +2,8 @@ package dev.dockslip.server.calls;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.RestRequest;
+import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -26,12 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a service, and its current attempt. Used on its event loop only. */
 final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /** A request, and what to do with its response. */
+  /**
+   * A request, and what to do with its response.
+   *
+   * @param onUnauthorized runs at status 401, whatever the body or the classifier make of it
+   */
   record Attempt(
       FullHttpRequest request,
+      @Nullable RestRequest restRequest,
       long startNanos,
       Duration timeout,
-      ResponseClassifier classifier,
+      ServiceEndpoint.Http endpoint,
+      Runnable onUnauthorized,
       ResponseReceiver callback) {}
 
   /** A response that is larger, or compressed, needs a reservation of memory. */
@@ -105,7 +113,13 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
     } else if (message instanceof HttpResponse head) {
       boolean isInterim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       isReusable &= receivedBytes <= MAX_KEEP_ALIVE_HEAD_BYTES;
-      response = isInterim ? null : new HttpResponseReader(head);
+      response =
+          isInterim
+              ? null
+              : new HttpResponseReader(head, attempt.endpoint(), attempt.restRequest());
+      if (head.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+        attempt.onUnauthorized().run();
+      }
       if (response != null
           && !response.isCompressed()
           && HttpUtil.isContentLengthSet(head)
@@ -116,7 +130,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
             .limitReservation(Math.clamp(receivedBytes + bodyBytes, 0, Integer.MAX_VALUE));
       }
     } else if (response != null && !response.appendContent(((HttpContent) message).content())) {
-      completeAttempt(response.classifyHead(attempt.classifier(), HttpBodyDecoder.OVERSIZE_REASON));
+      completeAttempt(response.classifyHead(HttpBodyDecoder.OVERSIZE_REASON));
       close();
     } else if (response != null && message instanceof LastHttpContent) {
       isResponseComplete = true;
@@ -190,7 +204,7 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
   private void classifyResponseIfReady() {
     if (isResponseComplete && !isAwaitingMemory) {
       HttpResponseReader reader = requireNonNull(response);
-      AttemptResult result = reader.classifyResponse(requireNonNull(attempt).classifier());
+      AttemptResult result = reader.classifyResponse();
       pool.releaseConnection(this, result, isReusable ? reader.getKeepAliveNanos() : 0);
       completeAttempt(result);
     }

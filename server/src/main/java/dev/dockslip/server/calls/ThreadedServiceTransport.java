@@ -7,6 +7,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,15 +30,18 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
   private final IdentityHashMap<Application.ServiceBinding, List<HttpServiceClient>> httpClients =
       new IdentityHashMap<>();
 
+  private final List<TokenEndpoint> tokenEndpoints = new ArrayList<>();
   private final FunctionRunner functions = new FunctionRunner();
 
   public ThreadedServiceTransport(Collection<Application.ServiceBinding> services) {
     for (Application.ServiceBinding service : services) {
       if (service.endpoint() instanceof ServiceEndpoint.Http endpoint
           && !httpClients.containsKey(service)) {
+        AccessTokens tokens = createTokens(service, endpoint);
         httpClients.put(
             service,
-            Stream.generate(() -> new HttpServiceClient(service.name(), endpoint, service.policy()))
+            Stream.generate(
+                    () -> new HttpServiceClient(service.name(), endpoint, service.policy(), tokens))
                 .limit(CLIENTS_PER_SERVICE)
                 .toList());
       }
@@ -60,6 +64,17 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
     }
   }
 
+  private @Nullable AccessTokens createTokens(
+      Application.ServiceBinding service, ServiceEndpoint.Http endpoint) {
+    if (endpoint.oauth() == null) {
+      return null;
+    }
+    TokenEndpoint tokenEndpoint =
+        new TokenEndpoint(service.name(), endpoint.oauth(), service.policy());
+    tokenEndpoints.add(tokenEndpoint);
+    return new AccessTokens(tokenEndpoint::requestToken, System::nanoTime);
+  }
+
   private HttpServiceClient chooseClient(Application.ServiceBinding service) {
     return Collections.min(
         requireNonNull(httpClients.get(service)),
@@ -70,6 +85,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
   @Override
   public void close() {
     httpClients.values().forEach(clients -> clients.forEach(HttpServiceClient::close));
+    tokenEndpoints.forEach(TokenEndpoint::close);
     functions.close();
   }
 }

@@ -3,6 +3,7 @@ package dev.dockslip.examples.freight;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.OAuthClientCredentials;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
@@ -18,7 +19,8 @@ import java.util.Map;
  *
  * <p>Properties: {@value #SERVICES_URL} (required) is the base URL of the outside services, and
  * {@value #CHECK_IN_INTERVAL} is an ISO-8601 duration, two hours by default. {@value
- * #TEXTS_DEDUPLICATE} is {@code true} only if the text service honors idempotency keys.
+ * #TEXTS_DEDUPLICATE} is {@code true} only if the text service honors idempotency keys. The
+ * example's README lists the providers' URLs and credentials, which default to those of the mocks.
  */
 public final class FreightApplication implements ApplicationProvider {
   public static final String SERVICES_URL = "services.url";
@@ -54,13 +56,27 @@ public final class FreightApplication implements ApplicationProvider {
             .addOutput(SHIPMENT_UPDATES)
             .addOutput(HUB_UPDATES)
             .addOutput(POSITIONS);
-    String prefix = servicesUrl.endsWith("/") ? servicesUrl : servicesUrl + "/";
+    String baseUrl = servicesUrl.replaceFirst("/$", "");
     return builder
-        .addService(Services.TEXTS, URI.create(prefix + "texts"), selectTextPolicy(properties))
         .addService(
-            Services.PAYMENTS, createPaymentEndpoint(prefix + "payments"), ServicePolicy.DEFAULT)
-        .addService(Services.DOCKS, URI.create(prefix + "docks"), ServicePolicy.DEFAULT)
+            Services.TEXTS, createTextEndpoint(baseUrl, properties), selectTextPolicy(properties))
+        .addService(
+            Services.PAYMENTS, createPaymentEndpoint(baseUrl, properties), ServicePolicy.DEFAULT)
+        .addService(Services.DOCKS, URI.create(baseUrl), ServicePolicy.DEFAULT)
         .build();
+  }
+
+  private static ServiceEndpoint createTextEndpoint(
+      String baseUrl, Map<String, String> properties) {
+    String accountUrl =
+        properties.getOrDefault("texts.url", baseUrl + "/2010-04-01/Accounts/ACmock");
+    return new ServiceEndpoint.Http(URI.create(accountUrl))
+        .withOAuthClientCredentials(
+            OAuthClientCredentials.of(
+                    URI.create(properties.getOrDefault("texts.token-url", baseUrl + "/v2/token")),
+                    properties.getOrDefault("texts.client-id", "mock-client"),
+                    () -> properties.getOrDefault("texts.client-secret", "mock-secret"))
+                .withCredentialsInBody());
   }
 
   /** Many text providers have no idempotency keys, so a retry could text a driver twice. */
@@ -76,8 +92,11 @@ public final class FreightApplication implements ApplicationProvider {
   }
 
   /** The service stores a decline under the idempotency key, so no other attempt has succeeded. */
-  private static ServiceEndpoint createPaymentEndpoint(String url) {
-    return new ServiceEndpoint.Http(URI.create(url), Map::of)
+  private static ServiceEndpoint createPaymentEndpoint(
+      String baseUrl, Map<String, String> properties) {
+    return new ServiceEndpoint.Http(URI.create(properties.getOrDefault("payments.url", baseUrl)))
+        .withBearerToken(() -> properties.getOrDefault("payments.api-key", "mock-api-key"))
+        .withRedactedProperties("client_secret")
         .withClassifier(
             response ->
                 response.status() == 402

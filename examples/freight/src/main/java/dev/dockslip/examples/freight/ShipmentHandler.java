@@ -12,12 +12,10 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.examples.freight.Services.BookingRequest;
 import dev.dockslip.examples.freight.Services.Confirmation;
-import dev.dockslip.examples.freight.Services.HoldRequest;
-import dev.dockslip.examples.freight.Services.TextRequest;
 import dev.dockslip.examples.freight.ShipmentEvent.CarrierMessage;
 import dev.dockslip.examples.freight.ShipmentEvent.DockScan;
 import dev.dockslip.examples.freight.ShipmentEvent.GpsPing;
@@ -168,7 +166,7 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
       shipment.contract = createContract(tender, result.decodeResponse(Services.PAYMENTS));
       saveShipment(context, shipment, Cause.HOLD_PLACED, tender.eventId());
       if (context.state(DEFERRED_BOOKING).get().isPresent() && !isDelivered(shipment)) {
-        BookingRequest request = createBookingRequest(context, shipment.contract);
+        RestRequest request = createBookingRequest(context, shipment.contract);
         context
             .state(BOOKING_CALL_ID)
             .set(context.callAsync(BOOKING_CALL, Services.DOCKS, request));
@@ -185,8 +183,8 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     context.state(DEFERRED_BOOKING).clear();
   }
 
-  private static HoldRequest createHoldRequest(Context context, TenderAccepted tender) {
-    return new HoldRequest(context.key(), tender.carrierId(), tender.rateCents());
+  private static RestRequest createHoldRequest(Context context, TenderAccepted tender) {
+    return Services.createHold(context.key(), tender.carrierId(), tender.rateCents());
   }
 
   private static Shipment.Contract createContract(TenderAccepted tender, Confirmation hold) {
@@ -245,7 +243,7 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     if (shipment.dockBookingId != null || context.state(BOOKING_CALL_ID).get().isPresent()) {
       return;
     }
-    BookingRequest request = createBookingRequest(context, shipment.contract);
+    RestRequest request = createBookingRequest(context, shipment.contract);
     try {
       shipment.dockBookingId =
           context.call(BOOKING_CALL, Services.DOCKS, request, computeCallTimeout(context)).id();
@@ -256,10 +254,10 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     }
   }
 
-  private static BookingRequest createBookingRequest(Context context, Shipment.Contract contract) {
+  private static RestRequest createBookingRequest(Context context, Shipment.Contract contract) {
     // context.now() is the same in every replay, so the request is too.
     long arrivalTime = context.now().plus(APPROACH_DURATION).toEpochMilli();
-    return new BookingRequest(context.key(), contract.hubId(), arrivalTime);
+    return Services.createBooking(context.key(), contract.hubId(), arrivalTime);
   }
 
   private static void applyBookingResult(Context context, Shipment shipment, CallResult result) {
@@ -324,8 +322,7 @@ final class ShipmentHandler implements KeyedHandler<ShipmentEvent> {
     }
     // Nothing depends on the text, so pings keep flowing while the service is slow or down.
     String text = "Please check in for shipment " + context.key() + ".";
-    context.callAsync(
-        "text-driver", Services.TEXTS, new TextRequest(context.key(), recipient, text));
+    context.callAsync("text-driver", Services.TEXTS, Services.createText(recipient, text));
   }
 
   /** A tender whose hold is open comes last, because it may still be refused. */

@@ -52,7 +52,7 @@ class FreightRulesTest {
     runtime.advanceTime(Duration.ofDays(1));
 
     assertThat(runtime.getCalls(Services.TEXTS))
-        .extracting(call -> call.request().recipient())
+        .extracting(call -> call.request().findFormField("To").orElseThrow())
         .containsExactly("+15550100");
     assertThat(runtime.getEmits(SHIPMENT_UPDATES))
         .extracting(ShipmentUpdate::cause)
@@ -161,7 +161,7 @@ class FreightRulesTest {
     runtime.fakeService(
         Services.PAYMENTS,
         (_, hold) -> {
-          if (hold.carrierId().equals("CAR-1")) {
+          if (hold.findFormField("metadata[carrier_id]").orElseThrow().equals("CAR-1")) {
             throw new CallRefusedException(402, "no credit");
           }
           return new Confirmation("hold-2");
@@ -196,7 +196,7 @@ class FreightRulesTest {
     submitDuringPaymentOutage(new GpsPing("ping", 1, 0, 0, 0, null, 0));
 
     assertThat(runtime.getCalls(Services.TEXTS))
-        .extracting(call -> call.request().recipient())
+        .extracting(call -> call.request().findFormField("To").orElseThrow())
         .containsExactly("+15550100");
   }
 
@@ -243,7 +243,7 @@ class FreightRulesTest {
     runtime.fakeService(
         Services.PAYMENTS,
         (_, hold) -> {
-          if (hold.carrierId().equals("CAR-1")) {
+          if (hold.findFormField("metadata[carrier_id]").orElseThrow().equals("CAR-1")) {
             throw new CallRefusedException(402, "no credit");
           }
           return new Confirmation("hold-1");

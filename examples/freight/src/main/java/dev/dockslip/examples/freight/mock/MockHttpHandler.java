@@ -1,6 +1,7 @@
 package dev.dockslip.examples.freight.mock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.dockslip.api.Codec;
@@ -21,9 +22,12 @@ import java.io.UncheckedIOException;
 import java.net.SocketException;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Serves {@code POST /<service>} and {@code PUT /<service>/behavior}. */
+/**
+ * Serves each {@link ProviderRoute}, {@code POST /<service>} and {@code PUT /<service>/behavior}.
+ */
 @ChannelHandler.Sharable
 // A failed write reaches exceptionCaught or closes the channel, so its future has no use here.
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -34,10 +38,12 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
 
   private static final Codec<ErrorBody> ERROR_CODEC = Codec.json(ErrorBody.class);
 
+  private final Map<ServiceName, MockService> services;
   private final Map<String, MockService> servicesByCallPath = new HashMap<>();
   private final Map<String, MockService> servicesByBehaviorPath = new HashMap<>();
 
   MockHttpHandler(Map<ServiceName, MockService> services) {
+    this.services = services;
     services.forEach(
         (name, service) -> {
           servicesByCallPath.put("/" + name.getPathSegment(), service);
@@ -50,10 +56,18 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
       throws IOException {
     MockService called = servicesByCallPath.get(request.uri());
     MockService configured = servicesByBehaviorPath.get(request.uri());
+    boolean isPost = request.method().equals(HttpMethod.POST);
+    ProviderRoute route = called == null ? ProviderRoute.findRoute(request.uri()) : null;
     if (request.decoderResult().isFailure()) {
       context.close();
-    } else if (called != null && request.method().equals(HttpMethod.POST)) {
-      handleCall(context, called, request);
+    } else if (called != null && isPost) {
+      handleCall(context, called, request, /* route= */ null);
+    } else if (route != null && isPost && !route.isAuthorized(request)) {
+      sendError(context, 401, "the Authorization header is missing or invalid");
+    } else if (route != null && isPost) {
+      handleCall(context, requireNonNull(services.get(route.service)), request, route);
+    } else if (request.uri().equals(ProviderRoute.TOKEN_PATH) && isPost) {
+      handleTokenRequest(context, request);
     } else if (configured != null && request.method().equals(HttpMethod.PUT)) {
       handleBehavior(context, configured, request);
     } else {
@@ -61,27 +75,42 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     }
   }
 
+  private static void handleTokenRequest(ChannelHandlerContext context, FullHttpRequest request) {
+    String response = ProviderRoute.issueToken(request);
+    if (response == null) {
+      sendError(context, 401, "invalid_client");
+    } else {
+      sendResponse(context, 200, response);
+    }
+  }
+
   private static void handleCall(
-      ChannelHandlerContext context, MockService service, FullHttpRequest request)
+      ChannelHandlerContext context,
+      MockService service,
+      FullHttpRequest request,
+      @Nullable ProviderRoute route)
       throws IOException {
     MockService.Outcome outcome =
         service.handleAttempt(
             System.currentTimeMillis(),
             request.headers().get("Idempotency-Key", "").replace("\"", ""),
-            request.content().toString(UTF_8));
+            route == null ? request.content().toString(UTF_8) : route.collectParameters(request));
     // The task runs after the loop has read all ready connections, whose attempts share one write.
-    context.executor().execute(() -> completeAttempt(context, service, outcome));
+    context.executor().execute(() -> completeAttempt(context, service, outcome, route));
   }
 
   private static void completeAttempt(
-      ChannelHandlerContext context, MockService service, MockService.Outcome outcome) {
+      ChannelHandlerContext context,
+      MockService service,
+      MockService.Outcome outcome,
+      @Nullable ProviderRoute route) {
     try {
       service.flushLog();
     } catch (IOException exception) {
       context.close();
       throw new UncheckedIOException(exception);
     }
-    Runnable response = () -> sendAttemptResponse(context, outcome.attempt());
+    Runnable response = () -> sendAttemptResponse(context, outcome.attempt(), route);
     outcome
         .release()
         .thenRun(() -> context.executor().schedule(response, outcome.latencyMs(), MILLISECONDS));
@@ -97,11 +126,16 @@ final class MockHttpHandler extends SimpleChannelInboundHandler<FullHttpRequest>
     }
   }
 
-  private static void sendAttemptResponse(ChannelHandlerContext context, Attempt attempt) {
+  private static void sendAttemptResponse(
+      ChannelHandlerContext context, Attempt attempt, @Nullable ProviderRoute route) {
     int status = attempt.status();
     switch (status) {
       case Attempt.NO_RESPONSE -> context.close();
-      case 200 -> sendResponse(context, status, attempt.response());
+      case 200 ->
+          sendResponse(
+              context,
+              route == null ? status : route.successStatus,
+              route == null ? attempt.response() : route.formatResponse(attempt.response()));
       case 400 -> sendError(context, status, "the Idempotency-Key header is missing");
       case 422 -> sendError(context, status, "this Idempotency-Key was used with another body");
       default -> sendError(context, status, HttpResponseStatus.valueOf(status).reasonPhrase());
