@@ -104,6 +104,10 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Packaging](packaging.md)
 - [Native libraries and noexec volumes](native-libraries.md)
 
+## All keys of a type
+
+- [Listing keys](key-listing.md)
+
 ## Speed
 
 - [Baseline](baseline.md)

@@ -241,6 +241,10 @@ public final class DockslipClient implements AutoCloseable {
     return new StateReader(router);
   }
 
+  public KeyReader getKeyReader() {
+    return new KeyReader(router);
+  }
+
   public JournalReader getJournalReader() {
     return new JournalReader(router);
   }

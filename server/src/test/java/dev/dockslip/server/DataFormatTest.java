@@ -10,6 +10,8 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Emitted;
+import dev.dockslip.client.KeyPage;
+import dev.dockslip.client.KeyQuery;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
@@ -25,10 +27,12 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,7 +62,13 @@ class DataFormatTest {
       try (DockslipClient connected = DockslipClient.connect(cluster.getClientAddresses())) {
         client = connected;
         awaitResult(client.getAdmin().getLossReport().thenCompose(client.getAdmin()::enableCalls));
+        List<String> listedKeys = listKeys();
         for (String prefix : List.of(Fixture.CHECKPOINTED, Fixture.LOGGED)) {
+          assertThat(listedKeys)
+              .containsAll(
+                  Stream.of("-state", "-producer", "-paused", "-failed", "-timer", "-call")
+                      .map(prefix::concat)
+                      .toList());
           checkState(prefix + "-state");
           checkProducer(prefix, prefix + "-producer");
           checkInbox(prefix + "-paused");
@@ -90,6 +100,18 @@ class DataFormatTest {
         }
       }
     }
+  }
+
+  private List<String> listKeys() {
+    List<String> keys = new ArrayList<>();
+    String cursor = null;
+    do {
+      KeyPage page = awaitResult(client.getKeyReader().listKeys(KeyQuery.of(KEYS), cursor, 1000));
+      page.keys().forEach(key -> keys.add(key.getKey()));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+    assertThat(keys).doesNotHaveDuplicates();
+    return keys;
   }
 
   private void checkState(String key) {

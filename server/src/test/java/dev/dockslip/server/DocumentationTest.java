@@ -78,6 +78,7 @@ class DocumentationTest {
         "docs/calls.md",
         "docs/clients.md",
         "docs/handlers.md",
+        "docs/keys.md",
         "docs/security.md"
       })
   void examplesCompile(String page, @TempDir Path directory) throws IOException {

@@ -126,6 +126,11 @@ public final class Journal implements RowReader, RowWriter {
             : (key, value) -> !filter.visitRow(key, value) || visitor.visitRow(key, value));
   }
 
+  /** Like {@link #scan}, including the rows that {@link #setRowFilter} hides. */
+  public void scanUnfiltered(byte[] prefix, byte[] startKey, RowVisitor visitor) {
+    rows.scan(prefix, startKey, visitor);
+  }
+
   @Override
   public void put(byte[] key, byte[] value) {
     notifyWrite(key, /* isPrefix= */ false);

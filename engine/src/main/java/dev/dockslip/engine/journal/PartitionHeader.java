@@ -74,6 +74,9 @@ public final class PartitionHeader {
   /** Whether {@link Table#BLOCKED_TIMER} is known to be complete. Format 1 had no such table. */
   public boolean hasBlockedTimerIndex = true;
 
+  /** Whether {@link Table#KEY_INDEX} is known to be complete. Formats 1 to 3 had no such table. */
+  public boolean hasKeyIndex = true;
+
   /**
    * What the child of a split adds to a log index to get a record index. Lower record indexes are
    * those of its ancestors.
@@ -180,6 +183,7 @@ public final class PartitionHeader {
       header.suspendsMessages = reader.hasRemaining() && reader.readBoolean();
       header.hasBlockedTimerIndex = reader.hasRemaining() && reader.readBoolean();
       header.restore = reader.hasRemaining() ? reader.readEnum(Restore.values()) : Restore.NONE;
+      header.hasKeyIndex = reader.hasRemaining() && reader.readBoolean();
       if (reader.hasRemaining()) {
         header.recordIndexOffset = reader.readVarint();
         header.inheritedLetterCount = reader.readVarint();
@@ -209,6 +213,7 @@ public final class PartitionHeader {
     areCallsSuspended = parent.areCallsSuspended;
     suspendsMessages = parent.suspendsMessages;
     hasBlockedTimerIndex = parent.hasBlockedTimerIndex;
+    hasKeyIndex = parent.hasKeyIndex;
     restore = parent.restore;
     // A restore between the cutover and the activation has been recorded in the child alone.
     if (restoreId > recoveryId) {
@@ -244,7 +249,8 @@ public final class PartitionHeader {
             .writeRaw(backlogParts.encode())
             .writeBoolean(suspendsMessages)
             .writeBoolean(hasBlockedTimerIndex)
-            .writeEnum(restore);
+            .writeEnum(restore)
+            .writeBoolean(hasKeyIndex);
     if (recordIndexOffset != 0) {
       writer.writeVarint(recordIndexOffset).writeVarint(inheritedLetterCount);
     }

@@ -83,7 +83,9 @@ public enum Table {
   /** One row, in the child of a split: the partitions whose logs hold its keys' earlier records. */
   SPLIT_ANCESTRY(73, Owner.PARTITION),
   /** One row, in the child of a split: the streams that wait for those of its parent. */
-  SPLIT_HOLDS(74, Owner.PARTITION);
+  SPLIT_HOLDS(74, Owner.PARTITION),
+  /** Key type, attribute, the attribute's value, hash, key: the indexes that list a type's keys. */
+  KEY_INDEX(80, Owner.DERIVED);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

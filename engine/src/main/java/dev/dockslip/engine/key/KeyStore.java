@@ -104,6 +104,7 @@ public final class KeyStore {
     if (row.isRunnable()) {
       runQueue.add(row.id, /* hasDueTimer= */ row.getBlockedDueTime() != TimeIndex.NO_TIME);
     }
+    KeyIndex.updateRows(journal, row);
     if (row.isEmpty()) {
       journal.delete(row.id.getRowKey());
       lastSavedRow = null;

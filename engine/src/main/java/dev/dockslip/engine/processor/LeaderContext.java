@@ -37,8 +37,8 @@ public record LeaderContext(
     return settings.limits();
   }
 
-  /** Throws {@link IllegalArgumentException} unless the key is valid and in this partition. */
-  public void checkKey(String keyType, String key) {
+  /** Throws {@link IllegalArgumentException} unless the application has {@code keyType}. */
+  public void checkKeyType(String keyType) {
     if (!application().keyTypes().containsKey(keyType)) {
       throw new IllegalArgumentException(
           "the application has no key type '"
@@ -46,6 +46,11 @@ public record LeaderContext(
               + "'; it has "
               + application().keyTypes().keySet());
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the key is valid and in this partition. */
+  public void checkKey(String keyType, String key) {
+    checkKeyType(keyType);
     Limits.checkKey("key", key);
     if (!ownsKey(key)) {
       throw new IllegalArgumentException("key '" + key + "' is not in partition " + partition);

@@ -7,6 +7,7 @@ import dev.dockslip.engine.admin.KeyCommands;
 import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.compat.KeyIndexBackfill;
 import dev.dockslip.engine.history.RecentRecordIndex;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.input.InboxQuota;
@@ -27,6 +28,7 @@ import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.listing.KeyScans;
 import dev.dockslip.engine.message.MessageSender;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.message.OutboxRoute;
@@ -183,6 +185,7 @@ public final class PartitionProcessor {
                     context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters),
                 deadLetters,
                 streams),
+            new KeyScans(context),
             this::getStatus);
     // A round's two bounds have the same cost.
     double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();
@@ -397,6 +400,8 @@ public final class PartitionProcessor {
     addMaintenance(producers::hasSettledResults, producers::deleteSettledResults);
     addMaintenance(producerExpiry::isDue, producerExpiry::scanNextPage);
     addMaintenance(() -> !journal.getHeader().hasBlockedTimerIndex, timers::backfillBlockedTimers);
+    KeyIndexBackfill backfill = new KeyIndexBackfill(journal, context.limits().pageRowCount());
+    addMaintenance(backfill::hasWork, backfill::indexNextPage);
   }
 
   private void addTimerSource(

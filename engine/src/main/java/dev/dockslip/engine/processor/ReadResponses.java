@@ -20,6 +20,7 @@ public final class ReadResponses {
           Response.Failures.class,
           Response.FailedInputs.class,
           Response.OpenCalls.class,
+          Response.ScannedKeys.class,
           Response.Emits.class,
           Response.PeekedEmits.class);
   private static final Set<Class<? extends Response>> LOG_SCAN_TYPES =

@@ -12,6 +12,7 @@ import dev.dockslip.engine.input.InputResultRows;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyReadReserve;
+import dev.dockslip.engine.listing.KeyScans;
 import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
@@ -37,6 +38,7 @@ final class RequestRouter {
   private final KeyCommands commands;
   private final Calls calls;
   private final Purges purges;
+  private final KeyScans keyScans;
   private final KeyReadReserve readReserve;
 
   /** For fetches and listings, which would otherwise use up the reserve of key reads. */
@@ -55,6 +57,7 @@ final class RequestRouter {
       KeyCommands commands,
       Calls calls,
       Purges purges,
+      KeyScans keyScans,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.streams = streams;
@@ -67,6 +70,7 @@ final class RequestRouter {
     this.commands = commands;
     this.calls = calls;
     this.purges = purges;
+    this.keyScans = keyScans;
     readReserve = new KeyReadReserve(context);
     bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
@@ -116,6 +120,7 @@ final class RequestRouter {
             scans.addScan(
                 caller,
                 () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
+        case Request.ScanKeys scan -> keyScans.scanKeys(caller, scan);
         case Request.ListFailures list ->
             answerListing(caller, list, () -> queries.listFailures(list));
         case Request.ListFailedInputs list ->

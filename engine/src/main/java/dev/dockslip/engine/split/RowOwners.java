@@ -6,6 +6,7 @@ import dev.dockslip.engine.input.InputResultRows;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.key.KeyIndex;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.RowDictionary;
 import dev.dockslip.engine.timer.TimeIndex;
@@ -45,7 +46,10 @@ final class RowOwners {
         fields.skip(Long.BYTES);
         yield readKeyHash(fields);
       }
-      case DERIVED -> value == null ? BOTH : deriveHash(table, rowKey, value, rows);
+      case DERIVED ->
+          table == Table.KEY_INDEX
+              ? KeyIndex.readHash(rowKey)
+              : value == null ? BOTH : deriveHash(table, rowKey, value, rows);
       case PRODUCER, ALL_KEYS -> BOTH;
       case PARTITION -> PARENT;
     };

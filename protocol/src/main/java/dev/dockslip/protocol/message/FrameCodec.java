@@ -39,6 +39,7 @@ public final class FrameCodec {
             JournalFormats.ALL,
             ControlFormats.ALL,
             OperatorFormats.ALL,
+            KeySetFormats.ALL,
             WatermarkFormats.ALL,
             RecoveryFormats.ALL,
             SplitFormats.ALL,

@@ -332,6 +332,12 @@ public sealed interface Request extends Message {
   record ListRecentKeys(int partition, int limit) implements ToPartition {}
 
   /**
+   * Reads one page of a key type's index, from {@code position} on. Answered by {@link
+   * Response.ScannedKeys}.
+   */
+  record ScanKeys(int partition, KeyScan scan, byte[] position, int limit) implements ToPartition {}
+
+  /**
    * An operator's command. Answered by {@link Response.CommandResult}, or by {@code CONFLICT} if
    * the target is gone, which can include a retry of a command that took effect.
    *

@@ -231,6 +231,17 @@ public sealed interface Response extends Message {
   /** Keys, the most recently invoked first. */
   record Keys(List<KeyName> keys) implements Response {}
 
+  /**
+   * A page of a {@link KeyScan}. Any page may be empty.
+   *
+   * @param count the keys of this page, which has no entries if the scan only counts
+   * @param nextPosition null on the last page
+   * @param lastHash the page covers the scan's hashes up to here. A split has moved the others
+   */
+  record ScannedKeys(
+      int count, List<KeyEntry> entries, byte @Nullable [] nextPosition, long lastHash)
+      implements Response {}
+
   /** A key and its type. */
   record KeyName(String keyType, String key) {}
 

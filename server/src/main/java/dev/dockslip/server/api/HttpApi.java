@@ -49,6 +49,7 @@ public final class HttpApi implements AutoCloseable {
                 new EventRoutes(context, eventLoop).createRoutes(),
                 ConsoleRoutes.createRoutes(),
                 new KeyRoutes(context).createRoutes(),
+                new KeyTypeRoutes(context).createRoutes(),
                 new OutputRoutes(context).createRoutes(),
                 new OperatorRoutes(context).createRoutes(),
                 new MonitoringRoutes(metrics).createRoutes(),

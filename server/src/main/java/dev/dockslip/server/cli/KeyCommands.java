@@ -15,9 +15,11 @@ import picocli.CommandLine.Parameters;
 /** The {@code key} commands. */
 @Command(
     name = "key",
-    description = "Inspect, pause and repair keys.",
+    description = "List, inspect, pause and repair keys.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      KeyListCommand.class,
+      KeyCountCommand.class,
       KeyStateCommand.class,
       KeyTimersCommand.class,
       KeyJournalCommand.class,

@@ -47,6 +47,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.GetServices.class, Role.CONSUME),
           entry(Request.ReadJournal.class, Role.CONSUME),
           entry(Request.ListRecentKeys.class, Role.CONSUME),
+          entry(Request.ScanKeys.class, Role.CONSUME),
           entry(Request.JoinSubscription.class, Role.CONSUME),
           entry(Request.Claim.class, Role.CONSUME),
           entry(Request.ConditionalClaim.class, Role.CONSUME),
@@ -65,6 +66,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.GetLoss.class, Role.ADMIN),
           entry(Request.SkipArchiveCheck.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),
+          entry(Request.SplitPartition.class, Role.ADMIN),
           entry(Request.ChangeMemberState.class, Role.ADMIN));
 
   private final TokenTable tokens;

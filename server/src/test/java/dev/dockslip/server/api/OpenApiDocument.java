@@ -3,6 +3,7 @@ package dev.dockslip.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Locale;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Checks responses against the parts of JSON Schema that the document uses. */
@@ -40,7 +41,10 @@ final class OpenApiDocument {
     JsonNode schema = resolveReference(reference);
     if (schema.has("type")) {
       String type = value.isIntegralNumber() ? "integer" : value.getNodeType().name();
-      assertThat(type).as(location).isEqualToIgnoringCase(schema.get("type").asString());
+      JsonNode types = schema.get("type");
+      assertThat((types.isArray() ? types.valueStream() : Stream.of(types)).map(JsonNode::asString))
+          .as(location)
+          .contains(type.toLowerCase(Locale.ROOT));
     }
     if (schema.has("enum")) {
       assertThat(schema.get("enum")).as(location).contains(value);

@@ -65,12 +65,12 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 32124 102 80099 18651 7002 3609 67400
-          hot-key | 1 | 13589 25 7811 12329 4715 3125 63361
-          postponed-timer | 2000 | 32483 106 88766 18974 7233 3615 66795
-          fired-timer | 20000 | 32490 129 265302 21249 8617 4333 77360
+          state | 2000 | 32294 101 85916 18751 7081 3610 67005
+          hot-key | 1 | 13743 29 9076 12387 4734 3128 62545
+          postponed-timer | 2000 | 32255 107 96892 19044 7285 3611 67014
+          fired-timer | 20000 | 32741 137 300712 22443 9329 4334 77083
           message | 2000 | 34714 221 192652 30879 14702 4404 88671
-          call | 2000 | 34271 288 124871 38025 19441 3703 231819
+          call | 2000 | 34478 295 133299 38739 19929 3707 230915
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
     partitionCount = 3;

@@ -1,0 +1,26 @@
+# Listing keys
+
+## Problem
+
+Nothing could enumerate a key type. In a trial, a backfill from a key list that the user had built from emits missed a shipment.
+Main rows are in a hash index, whose order differs on each node, because each has a secret seed.
+
+## The index
+
+| option | verdict |
+| --- | --- |
+| A position in the hash index, with every page merged from all partitions | Built first, when the seed was the cluster's id. It adds no row, but reads every point row of every type to find the keys. Secret seeds ended it: a failover would restart the listing |
+| An ordered table by key | Allows prefixes, but every page needs all partitions, and a split takes keys from all over the cursor's past and future |
+| **An ordered table by type, placement hash and key** | Chosen. A partition is one contiguous range, so a cursor is one position and names no partition |
+| The same, built at a partition's first listing | An application that never lists would write no row. But the first listing of millions of keys would time out, and operators list when something is wrong |
+| Counters per type | A count in constant time, but a split would have to divide them, and a filter needs the scan anyway |
+
+The table costs one ordered row at a key's creation, and one deletion. `CostBudgetTest` shows that in the workloads that create keys.
+
+## Splits
+
+A client tracks hash ranges. Each answer says up to which hash it is complete, and the client reads the rest from the same position,
+at whichever partition owns it then. Inferring that from the client's placement would also work, but only on the event loop, at the instant of the answer.
+
+The filter that hides a parent's moved rows passes over them without a bound: the last page of a range would have visited the
+whole moved half. The scan therefore bypasses the filter, and stops at its last hash.
