@@ -36,6 +36,8 @@ offset: 49 new records were skipped. And if Kafka had deleted that record, nothi
 
 Kafka's consumer and admin client repeat a commit on a new connection, so one that waits during a restore would reach the restored group and
 hide the rollback. `CommittedDigests` therefore commits only on the connection on which it has read the group.
+The first build had no digest before the first record, so the tester found that a source with `start = latest` was still unprotected. An empty
+digest is now committed before the first token is stored, and its absence stops the source.
 The price is a permission for the group, and a source that waits while the group has no coordinator.
 
 ## N9: compaction

@@ -61,8 +61,9 @@ final class BrokerClient implements AutoCloseable {
 
   /** Uses the connection that {@link #connect} has opened, and fails if that has closed. */
   AbstractResponse sendRequest(Node broker, AbstractRequest.Builder<?> builder) {
+    Time.SYSTEM.sleep(network.throttleDelayMs(broker, Time.SYSTEM.milliseconds()));
     if (!NetworkClientUtils.isReady(network, broker, Time.SYSTEM.milliseconds())) {
-      throw new NetworkException("the connection to broker " + broker + " is closed or throttled");
+      throw new NetworkException("the connection to broker " + broker + " is closed");
     }
     ClientRequest request =
         network.newClientRequest(broker.idString(), builder, Time.SYSTEM.milliseconds(), true);

@@ -73,9 +73,19 @@ final class CommittedDigests implements AutoCloseable {
 
   /** Returns true only if Kafka cannot have been restored since {@link #connect}. */
   boolean tryCommit(Map<Integer, LogDigest> digests) {
+    try {
+      commit(digests);
+      return true;
+    } catch (RetriableException _) {
+      return false;
+    }
+  }
+
+  /** Throws a retriable exception if {@link #connect} must be repeated. */
+  void commit(Map<Integer, LogDigest> digests) {
     Node broker = coordinator;
     if (broker == null) {
-      return false;
+      throw Errors.COORDINATOR_NOT_AVAILABLE.exception("group " + groupId + " was not read");
     }
     List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
     digests.forEach(
@@ -91,13 +101,8 @@ final class CommittedDigests implements AutoCloseable {
             .setTopics(
                 List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
     coordinator = null;
-    try {
-      sendRequest(broker, OffsetCommitRequest.Builder.forTopicNames(request));
-    } catch (RetriableException _) {
-      return false;
-    }
+    sendRequest(broker, OffsetCommitRequest.Builder.forTopicNames(request));
     coordinator = broker;
-    return true;
   }
 
   private Node findCoordinator() throws InterruptedException {

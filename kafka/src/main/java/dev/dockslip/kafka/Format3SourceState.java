@@ -22,7 +22,7 @@ record Format3SourceState(Function<String, Producer> opener) {
         startPosition > 0 ? startPosition - 1 : SourceToken.UNKNOWN_OFFSET,
         new LeaderEpoch(readPosition(partition + "/leader-epoch")),
         /* lastRecord= */ null,
-        LogDigest.EMPTY);
+        /* digest= */ null);
   }
 
   private long readPosition(String suffix) {

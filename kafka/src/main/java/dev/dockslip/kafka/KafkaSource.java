@@ -234,6 +234,7 @@ final class KafkaSource implements Connector {
     }
     // An interrupted first run may have stored an epoch that ends before this run's start offset.
     adoptLeaderEpochs(/* mayHaveStaleEpoch= */ startsAtEnd);
+    commitDigests();
     storePositions(partitions.subList(1, partitions.size())).join();
     partitions.getFirst().storePosition().join();
     hasStoredTokens = true;
@@ -386,26 +387,29 @@ final class KafkaSource implements Connector {
 
   /** Discards the unsubmitted records, and compares the log if Kafka may have been restored. */
   private void seekPartitions() throws InterruptedException {
-    if (!committedDigests.tryCommit(collectDigests())) {
-      KafkaRequests.retryRequest(
-          "compare topic " + settings.topic() + " with its committed offsets",
-          stopRequest,
-          () -> {
-            committedDigests.connect(this::compareLogs);
-            return true;
-          });
-    }
+    commitDigests();
     partitions.forEach(
         partition -> consumer.seek(partition.getTopicPartition(), partition.prepareSeek()));
   }
 
+  private void commitDigests() throws InterruptedException {
+    if (!committedDigests.tryCommit(collectDigests())) {
+      KafkaRequests.retryRequest(
+          "commit the offsets of topic " + settings.topic(),
+          stopRequest,
+          () -> {
+            committedDigests.connect(this::compareLogs);
+            committedDigests.commit(collectDigests());
+            return true;
+          });
+    }
+    partitions.forEach(SourcePartition::startDigest);
+  }
+
   private Map<Integer, LogDigest> collectDigests() {
     Map<Integer, LogDigest> digests = new HashMap<>();
-    for (SourcePartition partition : partitions) {
-      if (!partition.getDigest().isEmpty()) {
-        digests.put(partition.getTopicPartition().partition(), partition.getDigest());
-      }
-    }
+    partitions.forEach(
+        partition -> digests.put(partition.getTopicPartition().partition(), partition.getDigest()));
     return digests;
   }
 
@@ -413,6 +417,7 @@ final class KafkaSource implements Connector {
     describeUnchangedTopic();
     List<LogComparison> comparisons =
         partitions.stream()
+            .filter(SourcePartition::hasDigest)
             .map(
                 partition ->
                     LogComparison.create(
@@ -489,10 +494,10 @@ final class KafkaSource implements Connector {
     if (offset >= firstOffset) {
       throw SourcePartition.createTruncationException(topicPartition, partition.getUnreadOffset());
     }
-    if (firstOffset > partition.getUnreadOffset()) {
+    if (firstOffset > partition.getNextOffset()) {
       throw new IllegalStateException(
-          "offsets %d to %d of %s were deleted before the source read them; to continue without them, run once with --skip-deleted-records"
-              .formatted(partition.getUnreadOffset(), firstOffset - 1, topicPartition));
+          "offsets %d to %d of %s were deleted before the source read or compared them; to continue without them, run once with --skip-deleted-records"
+              .formatted(partition.getNextOffset(), firstOffset - 1, topicPartition));
     }
     partition.skipDeletedRecords(firstOffset);
   }

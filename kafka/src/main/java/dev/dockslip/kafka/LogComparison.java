@@ -27,13 +27,15 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
 
   static LogComparison create(
       TopicPartition partition, LogDigest readDigest, @Nullable LogDigest committedDigest) {
-    long startOffset = readDigest.startOffset();
-    return new LogComparison(
-        partition,
-        readDigest,
-        committedDigest != null && committedDigest.startOffset() == startOffset
-            ? committedDigest
-            : new LogDigest(startOffset, startOffset, 0));
+    if (committedDigest != null && committedDigest.startOffset() == readDigest.startOffset()) {
+      return new LogComparison(partition, readDigest, committedDigest);
+    }
+    if (readDigest.startOffset() > 0) {
+      throw new IllegalStateException(
+          "the source's consumer group has no offset of %s, so either Kafka has lost records, as after a restore, and new ones may lie below the source's first offset %d, or the group has expired; to continue, run once with --skip-truncation-check"
+              .formatted(partition, readDigest.startOffset()));
+    }
+    return new LogComparison(partition, readDigest, LogDigest.createEmpty(0));
   }
 
   boolean hasUncommittedRecords() {
@@ -79,7 +81,7 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
         }
       }
     }
-    return digest;
+    return digest.extendTo(readDigest.endOffset());
   }
 
   private String describeOffsets() {

@@ -7,13 +7,16 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * endOffset}.
  */
 record LogDigest(long startOffset, long endOffset, long hash) {
-  static final LogDigest EMPTY = new LogDigest(0, 0, 0);
-
   /** Any odd number makes each step invertible, so no later record can cancel a difference. */
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  boolean isEmpty() {
-    return startOffset == endOffset;
+  static LogDigest createEmpty(long offset) {
+    return new LogDigest(offset, offset, 0);
+  }
+
+  /** Also covers the offsets below {@code offset}, which hold no further record. */
+  LogDigest extendTo(long offset) {
+    return offset > endOffset ? new LogDigest(startOffset, offset, hash) : this;
   }
 
   /** Returns this digest if it already covers the offset of {@code record}. */
@@ -23,7 +26,7 @@ record LogDigest(long startOffset, long endOffset, long hash) {
       return this;
     }
     return new LogDigest(
-        isEmpty() ? offset : startOffset,
+        startOffset,
         offset + 1,
         (hash * MULTIPLIER + offset) * MULTIPLIER + RecordChecksum.compute(record).checksum());
   }

@@ -62,7 +62,9 @@ final class SourcePartition {
   private long startOffset;
   private LeaderEpoch leaderEpoch;
   private @Nullable RecordChecksum lastRecord;
-  private LogDigest digest;
+
+  /** Null until {@link #startDigest}, if the source starts or continues at an unverified offset. */
+  private @Nullable LogDigest digest;
 
   /** The record that the consumer must return again since its last seek. */
   private @Nullable RecordChecksum expectedRecord;
@@ -94,13 +96,12 @@ final class SourcePartition {
     startOffset = token.startOffset();
     leaderEpoch = token.leaderEpoch();
     lastRecord = skipsTruncationCheck ? null : token.lastRecord();
-    digest = skipsTruncationCheck ? LogDigest.EMPTY : token.digest();
+    digest = skipsTruncationCheck ? null : token.digest();
     submittedEndOffset = producer.getHighestPosition();
     reportLag(OptionalLong.empty());
     resumeOffset = findResumeOffset();
     storedOffset = resumeOffset;
-    nextOffset =
-        lastRecord == null ? resumeOffset : Math.min(resumeOffset, lastRecord.offset() + 1);
+    nextOffset = digest == null ? resumeOffset : Math.min(resumeOffset, digest.endOffset());
   }
 
   /** A recovery lowers the resume position to 0 if some recovered partition had no position. */
@@ -125,8 +126,23 @@ final class SourcePartition {
     return topicPartition;
   }
 
+  boolean hasDigest() {
+    return digest != null;
+  }
+
+  /** Without a digest, returns the one that {@link #startDigest} would start. */
   LogDigest getDigest() {
-    return digest;
+    return digest == null ? LogDigest.createEmpty(nextOffset) : digest;
+  }
+
+  /** Must follow the commit of {@link #getDigest}, whose absence from then on shows a restore. */
+  void startDigest() {
+    digest = getDigest();
+  }
+
+  /** Returns the lowest offset that this instance has yet to submit, or to compare. */
+  long getNextOffset() {
+    return nextOffset;
   }
 
   /** Returns the lowest offset that no instance has passed. */
@@ -161,6 +177,7 @@ final class SourcePartition {
 
   /** Sets where a first run begins. */
   void startAt(long offset) {
+    digest = null;
     skipTo(offset);
     startOffset = nextOffset;
   }
@@ -196,7 +213,6 @@ final class SourcePartition {
         if (record.offset() >= nextOffset) {
           submitRecord(record);
           lastHandled = record;
-          digest = digest.withRecord(record);
         } else if (!RecordChecksum.compute(record).equals(lastRecord)) {
           throw createReplacementException(record.offset());
         }
@@ -230,7 +246,7 @@ final class SourcePartition {
       if (offset >= resumeOffset) {
         invalidRecordPolicy.handleRecord(record, requireNonNull(exception.getMessage()));
       }
-      skipTo(offset + 1);
+      passRecord(record);
       return;
     }
     CompletableFuture<Void> handling =
@@ -242,7 +258,12 @@ final class SourcePartition {
       comparisons = CompletableFuture.allOf(comparisons, handling);
       comparedEndOffset = rereadEndOffset;
     }
-    nextOffset = offset + 1;
+    passRecord(record);
+  }
+
+  private void passRecord(ConsumerRecord<byte[], byte[]> record) {
+    digest = getDigest().withRecord(record);
+    nextOffset = record.offset() + 1;
   }
 
   /** Keeps a new record from being applied before a conflict at an earlier offset is known. */
@@ -362,6 +383,9 @@ final class SourcePartition {
   /** Passes offsets that hold no event, such as transaction markers and aborted records. */
   private void skipTo(long offset) {
     nextOffset = Math.max(nextOffset, offset);
+    if (digest != null) {
+      digest = digest.extendTo(offset);
+    }
   }
 
   private long getReadEndOffset() {

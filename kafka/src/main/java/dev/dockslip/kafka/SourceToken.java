@@ -1,5 +1,7 @@
 package dev.dockslip.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +13,25 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset where the first run began, or {@link #UNKNOWN_OFFSET}. A recovery can lower
  *     the position below it
  * @param lastRecord the last record that was read, or null if there is none or Kafka has deleted it
- * @param digest covers the records that were read
+ * @param digest covers the records that were read; null only before format 4
  */
 record SourceToken(
     long topicFingerprint,
     long startOffset,
     LeaderEpoch leaderEpoch,
     @Nullable RecordChecksum lastRecord,
-    LogDigest digest) {
+    @Nullable LogDigest digest) {
   static final long UNKNOWN_OFFSET = -1;
   private static final int VERSION = 1;
 
   /** Returns the token of a topic partition of which nothing was read. */
   static SourceToken createInitial(long topicFingerprint) {
     return new SourceToken(
-        topicFingerprint, /* startOffset= */ 0, LeaderEpoch.UNKNOWN, null, LogDigest.EMPTY);
+        topicFingerprint,
+        /* startOffset= */ 0,
+        LeaderEpoch.UNKNOWN,
+        null,
+        LogDigest.createEmpty(0));
   }
 
   static SourceToken decode(byte[] bytes) {
@@ -44,6 +50,7 @@ record SourceToken(
   }
 
   byte[] encode() {
+    requireNonNull(digest);
     ByteWriter writer =
         new ByteWriter()
             .writeByte(VERSION)

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -97,6 +99,32 @@ class RestoredBrokerTest {
 
     try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
       source.expectFailure("--skip-deleted-records", () -> fixture.readEventCount(topic) > 4);
+    }
+  }
+
+  @Test
+  void stopsIfItHasStartedAtTheEndAndReadNothing() throws Exception {
+    var settings = new SourceSettings(topic, topic, "shipment", SourceSettings.Start.LATEST, null);
+    Function<CompletableFuture<Void>, Connector> factory =
+        stop -> new KafkaSource(settings, false, fixture.client, broker.getClients(), stop);
+    try (var source = new RunningConnector(factory);
+        var admin = broker.getClients().createAdmin()) {
+      String groupId = "dockslip/" + fixture.client.getPlacement().clusterId() + "/" + topic;
+      source.expectWhileRunning(
+          "a committed offset",
+          () ->
+              !admin
+                  .listConsumerGroupOffsets(groupId)
+                  .partitionsToOffsetAndMetadata()
+                  .toCompletionStage()
+                  .toCompletableFuture()
+                  .join()
+                  .isEmpty());
+    }
+    restoreBroker();
+
+    try (var source = new RunningConnector(factory)) {
+      source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(topic) > 0);
     }
   }
 

@@ -78,6 +78,13 @@ class SourceRestoreTest {
     byte[] token = openProducer(fixture.client, "first", "0").findToken().orElseThrow();
 
     openProducer(fixture.client, "test", "0").advancePosition(0, token).join();
+    String groupPrefix = "dockslip/" + fixture.client.getPlacement().clusterId() + "/";
+    var offsets =
+        fixture
+            .admin
+            .listConsumerGroupOffsets(groupPrefix + "first")
+            .partitionsToOffsetAndMetadata();
+    fixture.admin.alterConsumerGroupOffsets(groupPrefix + "test", offsets.get()).all().get();
     sendPings(fixture.broker, topic, 0, 1);
 
     expectOneEvent(fixture.client);

@@ -75,10 +75,14 @@ public final class LocalBroker implements AutoCloseable {
     return clients;
   }
 
-  /** Creates {@code topic}, and returns once the broker leads all its partitions. */
+  /**
+   * Creates {@code topic}, and returns once the broker leads all its partitions and coordinates
+   * groups.
+   */
   public void createTopic(String topic, int partitionCount) throws InterruptedException {
     try (AdminClient admin = clients.createAdmin()) {
       admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all().get();
+      admin.listConsumerGroupOffsets(topic).all().get();
     } catch (ExecutionException exception) {
       throw new IllegalStateException(
           "cannot create topic " + topic + ": " + exception.getCause(), exception);
