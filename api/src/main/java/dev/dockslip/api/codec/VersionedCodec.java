@@ -124,19 +124,6 @@ public final class VersionedCodec<T> implements Codec<T> {
     return decodeBytes(bytes, /* isStored= */ true);
   }
 
-  /** Decodes what {@link #decodeStored} has rejected, if that was for added fields only. */
-  public @Nullable ExtendedValue<T> tryDecodeExtended(byte[] bytes) {
-    PackedValue packed = PackedValue.parseBytes(bytes);
-    return stateJson != null && packed != null && packed.version() == version
-        ? ExtendedValue.tryDecode(stateJson, version, bytes)
-        : null;
-  }
-
-  /** See {@link ExtendedValue#encodeSuccessor}. */
-  public byte @Nullable [] encodeSuccessor(ExtendedValue<?> predecessor, T value) {
-    return stateJson == null ? null : predecessor.encodeSuccessor(stateJson, version, value);
-  }
-
   private T decodeBytes(byte[] bytes, boolean isStored) {
     T value = stateJson == null ? null : stateJson.getPackedCodec().unpackFields(bytes, version);
     if (value != null) {
@@ -172,9 +159,7 @@ public final class VersionedCodec<T> implements Codec<T> {
       return decodeContent(packed.toJson(), /* isMarked= */ true);
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
-    return value == null
-        ? stateJson.decodeTokens(PackedValue.readMarkedTokens(new PackedReader(bytes)))
-        : value;
+    return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
   }
 
   /** The exception reports an ambiguity, and a handler cannot catch it. */

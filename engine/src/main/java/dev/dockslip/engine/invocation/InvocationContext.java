@@ -425,9 +425,6 @@ public final class InvocationContext implements Context {
   public void deleteKey() {
     guard.checkActive();
     data.clear();
-    if (guard.extendedReads != null) {
-      guard.extendedReads.removeAllSlots();
-    }
     effects.isKeyDeleted = true;
   }
 

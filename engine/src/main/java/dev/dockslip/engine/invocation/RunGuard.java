@@ -36,9 +36,6 @@ final class RunGuard {
   /** Null unless the run replays calls that data format 1 may have journaled. */
   @Nullable WrittenState writtenState;
 
-  /** Null until the run reads a value with added fields. */
-  @Nullable ExtendedReads extendedReads;
-
   private final KeyId keyId;
   private final Thread ownerThread = Thread.currentThread();
   private @Nullable RunResult abortResult;

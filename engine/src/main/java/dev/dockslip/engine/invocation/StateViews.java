@@ -1,8 +1,6 @@
 package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNullElseGet;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
@@ -10,7 +8,6 @@ import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
-import dev.dockslip.api.codec.ExtendedValue;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
@@ -21,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The typed views of {@link KeyData} that handlers get. */
 final class StateViews {
@@ -37,13 +33,13 @@ final class StateViews {
       }
       return bytes == null
           ? Optional.empty()
-          : Optional.of(decodeState(state.name(), null, state.codec(), bytes, guard));
+          : Optional.of(decodeState(state.name(), state.codec(), bytes, guard));
     }
 
     @Override
     public void set(T value) {
       guard.checkActive();
-      byte[] stored = encodeState(state.name(), null, state.codec(), value, guard);
+      byte[] stored = encodeState("state value", state.codec(), value, guard);
       data.setValue(state.name(), stored);
       if (guard.writtenState != null) {
         guard.writtenState.recordValue(state.name(), stored);
@@ -54,9 +50,6 @@ final class StateViews {
     public void clear() {
       guard.checkActive();
       data.removeValue(state.name());
-      if (guard.extendedReads != null) {
-        guard.extendedReads.removeSlot(state.name(), null);
-      }
     }
   }
 
@@ -65,17 +58,14 @@ final class StateViews {
     @Override
     public Optional<V> get(String entryKey) {
       checkEntryKey(entryKey);
-      return Optional.ofNullable(data.getMapEntry(state.name(), entryKey))
-          .map(bytes -> decodeEntry(entryKey, bytes));
+      return Optional.ofNullable(data.getMapEntry(state.name(), entryKey)).map(this::decodeEntry);
     }
 
     @Override
     public void put(String entryKey, V value) {
       checkEntryKey(entryKey);
       data.putMapEntry(
-          state.name(),
-          entryKey,
-          encodeState(state.name(), entryKey, state.valueCodec(), value, guard));
+          state.name(), entryKey, encodeState("map entry", state.valueCodec(), value, guard));
       checkEffectSize.run();
     }
 
@@ -83,9 +73,6 @@ final class StateViews {
     public void remove(String entryKey) {
       checkEntryKey(entryKey);
       data.removeMapEntry(state.name(), entryKey);
-      if (guard.extendedReads != null) {
-        guard.extendedReads.removeSlot(state.name(), entryKey);
-      }
       checkEffectSize.run();
     }
 
@@ -93,9 +80,6 @@ final class StateViews {
     public void clear() {
       guard.checkActive();
       data.clearMap(state.name());
-      if (guard.extendedReads != null) {
-        guard.extendedReads.removeMap(state.name());
-      }
     }
 
     @Override
@@ -112,7 +96,7 @@ final class StateViews {
                 .formatted(entries.size(), state.name(), Limits.MAX_MAP_PAGE_BYTES, limit));
       }
       return entries.stream()
-          .map(entry -> Map.entry(entry.name(), decodeEntry(entry.name(), entry.value())))
+          .map(entry -> Map.entry(entry.name(), decodeEntry(entry.value())))
           .toList();
     }
 
@@ -121,8 +105,8 @@ final class StateViews {
       Limits.checkKey("map entry key", entryKey);
     }
 
-    private V decodeEntry(String entryKey, byte[] bytes) {
-      return decodeState(state.name(), entryKey, state.valueCodec(), bytes, guard);
+    private V decodeEntry(byte[] bytes) {
+      return decodeState(state.name(), state.valueCodec(), bytes, guard);
     }
   }
 
@@ -191,32 +175,17 @@ final class StateViews {
   }
 
   private static <T> byte[] encodeState(
-      String name, @Nullable String entryKey, Codec<T> codec, T value, RunGuard guard) {
+      String description, Codec<T> codec, T value, RunGuard guard) {
     VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
-    byte[] stored = versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES);
-    ExtendedValue<?> predecessor =
-        guard.extendedReads == null
-            ? null
-            : guard.extendedReads.findPredecessor(name, entryKey, value);
-    if (predecessor != null) {
-      try {
-        stored = requireNonNullElse(versioned.encodeSuccessor(predecessor, value), stored);
-      } catch (RuntimeException failure) {
-        throw guard.abortForState(
-            "state '%s' would lose fields that another version has added: %s; deploy that version, or name the fields in @JsonIgnoreProperties"
-                .formatted(name, failure.getMessage()),
-            failure);
-      }
-    }
-    Limits.checkPayload(entryKey == null ? "state value" : "map entry", stored);
+    byte[] stored =
+        Limits.checkPayload(description, versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
     if (guard.writtenState != null) {
       guard.writtenState.recordWrite(versioned, value, stored);
     }
     return stored;
   }
 
-  private static <T> T decodeState(
-      String name, @Nullable String entryKey, Codec<T> codec, byte[] stored, RunGuard guard) {
+  private static <T> T decodeState(String name, Codec<T> codec, byte[] stored, RunGuard guard) {
     byte[] bytes = guard.writtenState == null ? stored : guard.writtenState.recordRead(stored);
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
@@ -227,15 +196,6 @@ final class StateViews {
       }
       return value;
     } catch (Throwable failure) {
-      ExtendedValue<T> extended =
-          guard.canChangeVersion || failure instanceof Error
-              ? null
-              : VersionedCodec.fromCodec(codec).tryDecodeExtended(bytes);
-      if (extended != null) {
-        guard.extendedReads = requireNonNullElseGet(guard.extendedReads, ExtendedReads::new);
-        guard.extendedReads.addRead(name, entryKey, extended);
-        return extended.getValue();
-      }
       String error = RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, failure).error();
       throw guard.abortForState("state '" + name + "' cannot be decoded: " + error, failure);
     }
