@@ -24,3 +24,16 @@ at whichever partition owns it then. Inferring that from the client's placement 
 
 The filter that hides a parent's moved rows passes over them without a bound: the last page of a range would have visited the
 whole moved half. The scan therefore bypasses the filter, and stops at its last hash.
+
+## The export
+
+An export is a listing whose entries carry state, in one slice of the hashes per partition, so it needs no request of its own.
+
+| option | verdict |
+| --- | --- |
+| List the keys, and read each one | A request and a commit per key, and one more per map |
+| Read a checkpoint, or the archive | A snapshot per partition that costs the leader nothing. But it needs a reader of every row format outside the engine, pins disk space, and cannot resume on another replica |
+| **Pages from the leader** | Chosen. Scan threads read the main rows, and then the values and bundles that those name, so the partition's thread only copies. One page per commit and partition paces it |
+
+A key can be larger than any page. Its position is then extended by that of its next map entry. Index rows end with 0xFF, so that a scan from such a position
+still finds the key, and no node has to parse a client's position.

@@ -48,7 +48,8 @@ final class KeyCursor {
         new ByteWriter()
             .writeString(scan.keyType())
             .writeLong(scan.firstHash())
-            .writeLong(scan.lastHash());
+            .writeLong(scan.lastHash())
+            .writeEnum(scan.detail());
     CRC32C checksum = new CRC32C();
     checksum.update(writer.writeBytes(position).toByteArray());
     return (int) checksum.getValue();

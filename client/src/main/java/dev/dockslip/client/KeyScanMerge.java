@@ -26,6 +26,9 @@ final class KeyScanMerge {
   /** Ends a listing's page early, so that one with few matches still has a bounded latency. */
   private static final Duration MAX_PAGE_TIME = Duration.ofSeconds(1);
 
+  /** A page ends with the entry that reaches this size. */
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
   /** {@code nextPosition} is null at the end of the scan. */
   record Result(long count, List<KeyEntry> entries, byte @Nullable [] nextPosition) {}
 
@@ -53,6 +56,7 @@ final class KeyScanMerge {
       new PriorityQueue<>(Comparator.comparing(Range::getFirstPosition, Arrays::compareUnsigned));
   private final List<KeyEntry> entries = new ArrayList<>();
   private long count;
+  private long byteCount;
   private int pendingCallCount;
 
   private KeyScanMerge(Router router, KeyScan scan, int limit, CompletableFuture<Result> result) {
@@ -107,13 +111,15 @@ final class KeyScanMerge {
       unread = List.of(ranges.remove());
     }
     pendingCallCount = unread.size();
-    unread.forEach(range -> readRange(range, limit - entries.size()));
+    unread.forEach(
+        range -> readRange(range, limit - entries.size(), (int) (MAX_PAGE_BYTES - byteCount)));
   }
 
-  private void readRange(Range range, int rangeLimit) {
+  private void readRange(Range range, int rangeLimit, int maxBytes) {
     int partition = router.getPlacement().findPartitionByHash(range.scan().firstHash()).id();
     Request.ScanKeys request =
-        new Request.ScanKeys(partition, range.scan(), range.getFirstPosition(), rangeLimit);
+        new Request.ScanKeys(
+            partition, range.scan(), range.getFirstPosition(), rangeLimit, maxBytes);
     new PartitionCall<>(
             router,
             request,
@@ -144,6 +150,7 @@ final class KeyScanMerge {
   private void mergeEntries() {
     while (!isFull() && !ranges.isEmpty() && !ranges.element().needsPage()) {
       Range range = ranges.remove();
+      byteCount += range.entries().element().measureBytes();
       entries.add(range.entries().remove());
       addIfUnfinished(range);
     }
@@ -156,7 +163,7 @@ final class KeyScanMerge {
   }
 
   private boolean isFull() {
-    return entries.size() == limit;
+    return entries.size() == limit || byteCount >= MAX_PAGE_BYTES;
   }
 
   private void addIfUnfinished(Range range) {

@@ -94,8 +94,7 @@ public final class StateReader {
         Response.MapEntries.class);
   }
 
-  private static <T> Optional<T> findValue(
-      List<Response.NamedValue> values, String name, Codec<T> codec) {
+  static <T> Optional<T> findValue(List<Response.NamedValue> values, String name, Codec<T> codec) {
     return values.stream()
         .filter(value -> value.name().equals(name))
         .findFirst()

@@ -391,7 +391,7 @@ public final class KeyData {
         .toList();
   }
 
-  private List<Trigger.Timer> listInlineTimers() {
+  List<Trigger.Timer> listInlineTimers() {
     List<Trigger.Timer> timers = new ArrayList<>();
     for (int index = 0; index < inlineTimers.getCount(); index++) {
       timers.add(inlineTimers.get(index, dictionary));

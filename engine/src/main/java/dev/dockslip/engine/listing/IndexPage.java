@@ -1,5 +1,6 @@
 package dev.dockslip.engine.listing;
 
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyIndex;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
@@ -47,5 +48,9 @@ record IndexPage(List<KeyIndex.Row> rows, byte @Nullable [] nextPosition, long l
             });
     byte[] nextPosition = rows.size() > maxRowCount ? rows.removeLast().position() : null;
     return new IndexPage(rows, nextPosition, lastHash);
+  }
+
+  List<KeyId> listKeyIds(String keyType) {
+    return rows.stream().map(row -> new KeyId(keyType, row.key())).toList();
   }
 }

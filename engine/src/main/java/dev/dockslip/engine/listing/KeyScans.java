@@ -1,40 +1,120 @@
 package dev.dockslip.engine.listing;
 
+import dev.dockslip.engine.invocation.StatePart;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.key.KeyIndex;
+import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.KeyEntry;
 import dev.dockslip.protocol.message.KeyScan;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link Request.ScanKeys}. The leader keeps nothing from one page to the next. */
 public final class KeyScans {
   /** A row of the index costs a fraction of one that housekeeping changes. */
   private static final int INDEX_ROWS_PER_PAGE_ROW = 4;
 
-  private final LeaderContext context;
+  /** A key's state has several rows. */
+  private static final int PAGE_ROWS_PER_STATE = 2;
 
-  public KeyScans(LeaderContext context) {
+  private final LeaderContext context;
+  private final KeyStore keys;
+  private final PageLoader loader;
+
+  public KeyScans(LeaderContext context, KeyStore keys) {
     this.context = context;
+    this.keys = keys;
+    loader = new PageLoader(context, keys);
   }
 
   public void scanKeys(Caller caller, Request.ScanKeys request) {
     KeyScan scan = request.scan();
     RequestException.validate(() -> context.checkKeyType(scan.keyType()));
+    if (scan.detail() == KeyScan.Detail.STATE) {
+      // The index is read again after the load, since the keys may change meanwhile.
+      loader.answerAfterLoad(
+          caller,
+          readIndex(request).listKeyIds(scan.keyType()),
+          /* includesData= */ true,
+          () -> readPage(request));
+    } else {
+      context.respondAfterCommit(caller, readPage(request));
+    }
+  }
+
+  private IndexPage readIndex(Request.ScanKeys request) {
     context.checkUnsentResponses(/* isRead= */ true);
-    int maxRowCount = INDEX_ROWS_PER_PAGE_ROW * context.limits().pageRowCount();
-    IndexPage page =
-        IndexPage.readPage(
-            context, scan, request.position(), Math.clamp(request.limit(), 1, maxRowCount));
-    List<KeyEntry> entries =
-        scan.detail() == KeyScan.Detail.COUNT
-            ? List.of()
-            : page.rows().stream().map(row -> new KeyEntry(row.key(), row.position())).toList();
-    context.respondAfterCommit(
-        caller,
-        new Response.ScannedKeys(
-            page.rows().size(), entries, page.nextPosition(), page.lastHash()));
+    int pageRowCount = context.limits().pageRowCount();
+    int maxRowCount =
+        request.scan().detail() == KeyScan.Detail.STATE
+            ? Math.ceilDiv(pageRowCount, PAGE_ROWS_PER_STATE)
+            : INDEX_ROWS_PER_PAGE_ROW * pageRowCount;
+    return IndexPage.readPage(
+        context, request.scan(), request.position(), Math.clamp(request.limit(), 1, maxRowCount));
+  }
+
+  private Response.ScannedKeys readPage(Request.ScanKeys request) {
+    IndexPage page = readIndex(request);
+    if (request.scan().detail() == KeyScan.Detail.COUNT) {
+      return new Response.ScannedKeys(
+          page.rows().size(), List.of(), page.nextPosition(), page.lastHash());
+    }
+    int maxBytes = Math.clamp(request.maxBytes(), 1, Limits.MAX_PAYLOAD_BYTES);
+    List<KeyEntry> entries = new ArrayList<>();
+    byte[] nextPosition = null;
+    long byteCount = 0;
+    for (Iterator<KeyIndex.Row> rows = page.rows().iterator();
+        nextPosition == null && rows.hasNext(); ) {
+      KeyIndex.Row row = rows.next();
+      if (byteCount >= maxBytes) {
+        nextPosition = row.position();
+      } else {
+        nextPosition = addEntry(request, row, maxBytes, entries);
+        byteCount += entries.getLast().measureBytes();
+      }
+    }
+    return new Response.ScannedKeys(
+        entries.size(),
+        entries,
+        nextPosition == null ? page.nextPosition() : nextPosition,
+        page.lastHash());
+  }
+
+  /** Returns the position of the key's next part, or null if it has none. */
+  private byte @Nullable [] addEntry(
+      Request.ScanKeys request, KeyIndex.Row row, int maxBytes, List<KeyEntry> entries) {
+    if (request.scan().detail() != KeyScan.Detail.STATE) {
+      entries.add(new KeyEntry(row.key(), row.position(), null));
+      return null;
+    }
+    // A position within a key extends that key's position.
+    byte[] position =
+        RowKeys.startsWith(request.position(), row.position())
+            ? request.position()
+            : row.position();
+    KeyId keyId = new KeyId(request.scan().keyType(), row.key());
+    StatePart part =
+        StatePart.readPart(
+            keyId,
+            keys.load(keyId).data,
+            context.journal(),
+            Arrays.copyOfRange(position, row.position().length, position.length),
+            maxBytes);
+    entries.add(new KeyEntry(row.key(), position, part.state()));
+    byte[] nextPosition = part.nextPosition();
+    return nextPosition == null
+        ? null
+        : new ByteWriter().writeRaw(row.position()).writeRaw(nextPosition).toByteArray();
   }
 }

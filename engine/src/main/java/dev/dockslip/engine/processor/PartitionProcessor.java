@@ -185,7 +185,7 @@ public final class PartitionProcessor {
                     context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters),
                 deadLetters,
                 streams),
-            new KeyScans(context),
+            new KeyScans(context, keys),
             this::getStatus);
     // A round's two bounds have the same cost.
     double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();

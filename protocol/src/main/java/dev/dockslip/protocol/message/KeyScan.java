@@ -12,7 +12,8 @@ public record KeyScan(String keyType, long firstHash, long lastHash, Detail deta
   /** What the answer has of each key. */
   public enum Detail {
     COUNT,
-    KEY
+    KEY,
+    STATE
   }
 
   public KeyScan withHashRange(long newFirstHash, long newLastHash) {

@@ -14,12 +14,14 @@ final class KeySetFormats {
               (request, writer) ->
                   writeScan(request.scan(), writer.writeVarint(request.partition()))
                       .writeBytes(request.position())
-                      .writeVarint(request.limit()),
+                      .writeVarint(request.limit())
+                      .writeVarint(request.maxBytes()),
               reader ->
                   new Request.ScanKeys(
                       reader.readVarintAsInt(),
                       readScan(reader),
                       reader.readBytes(),
+                      reader.readVarintAsInt(),
                       reader.readVarintAsInt())),
           new MessageFormat<>(
               180,
@@ -56,10 +58,46 @@ final class KeySetFormats {
   }
 
   private static void writeEntry(KeyEntry entry, ByteWriter writer) {
-    writer.writeString(entry.key()).writeBytes(entry.position());
+    KeyEntry.State state = entry.state();
+    writer.writeString(entry.key()).writeBytes(entry.position()).writeBoolean(state != null);
+    if (state != null) {
+      writer
+          .writeBoolean(state.isContinuation())
+          .writeList(
+              state.values(),
+              (value, target) -> target.writeString(value.name()).writeBytes(value.value()))
+          .writeList(
+              state.timers(),
+              (timer, target) ->
+                  target
+                      .writeString(timer.name())
+                      .writeVarint(timer.dueTimeMillis())
+                      .writeBytes(timer.payload()))
+          .writeList(
+              state.mapEntries(),
+              (item, target) ->
+                  target
+                      .writeString(item.mapName())
+                      .writeString(item.entryKey())
+                      .writeBytes(item.value()));
+    }
   }
 
   private static KeyEntry readEntry(ByteReader reader) {
-    return new KeyEntry(reader.readString(), reader.readBytes());
+    return new KeyEntry(
+        reader.readString(), reader.readBytes(), reader.readBoolean() ? readState(reader) : null);
+  }
+
+  private static KeyEntry.State readState(ByteReader reader) {
+    return new KeyEntry.State(
+        reader.readBoolean(),
+        reader.readList(source -> new Response.NamedValue(source.readString(), source.readBytes())),
+        reader.readList(
+            source ->
+                new KeyEntry.Timer(source.readString(), source.readVarint(), source.readBytes())),
+        reader.readList(
+            source ->
+                new KeyEntry.MapEntry(
+                    source.readString(), source.readString(), source.readBytes())));
   }
 }

@@ -334,8 +334,11 @@ public sealed interface Request extends Message {
   /**
    * Reads one page of a key type's index, from {@code position} on. Answered by {@link
    * Response.ScannedKeys}.
+   *
+   * @param maxBytes the page ends with the entry that reaches this size
    */
-  record ScanKeys(int partition, KeyScan scan, byte[] position, int limit) implements ToPartition {}
+  record ScanKeys(int partition, KeyScan scan, byte[] position, int limit, int maxBytes)
+      implements ToPartition {}
 
   /**
    * An operator's command. Answered by {@link Response.CommandResult}, or by {@code CONFLICT} if

@@ -24,17 +24,21 @@ final class KeyTypeRoutes {
   List<Route> createRoutes() {
     return List.of(
         Route.get("/v1/keys/{type}", Role.CONSUME)
-            .acceptQuery("cursor", "limit")
+            .acceptQuery("cursor", "limit", "state")
             .handleRequest(this::listKeys),
         Route.get("/v1/key-types/{type}/count", Role.CONSUME).handleRequest(this::countKeys));
   }
 
   private CompletableFuture<ApiResponse> listKeys(ApiRequest request) {
+    KeyQuery query = createQuery(request);
     int limit = (int) request.getNumber("limit", 1, KeyReader.MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     return context
         .getClient()
         .getKeyReader()
-        .listKeys(createQuery(request), request.parameters().get("cursor"), limit)
+        .listKeys(
+            request.getFlag("state") ? query.withState() : query,
+            request.parameters().get("cursor"),
+            limit)
         .thenApply(page -> ApiResponse.ofJson(KeyJson.convertPage(page)));
   }
 

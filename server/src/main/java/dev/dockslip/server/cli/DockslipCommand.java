@@ -44,6 +44,7 @@ public final class DockslipCommand {
           MemberCommands.class,
           SubmitCommand.class,
           TailCommand.class,
+          ExportCommand.class,
           KeyCommands.class,
           ReplayCommand.class,
           CheckValuesCommand.class,

@@ -1,12 +1,22 @@
 package dev.dockslip.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.client.KeyQuery;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.api.ApiClient;
+import dev.dockslip.server.export.Export;
+import dev.dockslip.server.export.ExportFile;
+import dev.dockslip.server.export.ExportProgress;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The commands and HTTP routes about all keys of a type, on real nodes. */
 class KeySetCommandsTest {
@@ -71,6 +82,73 @@ class KeySetCommandsTest {
             api.get("/v1/keys/script?cursor=AAAA")
                 .expectProblem(400, "invalid-request", "not_applied"))
         .contains("cursor");
+  }
+
+  @Test
+  void exportsValuesMapsAndTimers(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("scripts.ndjson");
+
+    assertThat(runCommand("export", "script", "--output", file).expectSuccess())
+        .contains("250 keys");
+
+    assertExport(file);
+    assertThat(directory.toFile().list()).containsExactly("scripts.ndjson");
+    JsonNode entry = api.get("/v1/keys/script?state=true&limit=1").expectStatus(200).at("/keys/0");
+    assertThat(Files.readAllLines(file)).contains(entry.toString());
+  }
+
+  @Test
+  void exportResumesAfterAFailedWrite(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("scripts.ndjson");
+    Placement placement = cluster.client.getPlacement();
+    KeyQuery query = KeyQuery.of("script");
+    ExportProgress initial =
+        ExportProgress.createInitial(
+            "%s in timeline 0 of cluster %s".formatted(query, placement.clusterId()), 8);
+    try (ExportFile exportFile = new ExportFile(file)) {
+      OutputStream failingStream =
+          new FilterOutputStream(exportFile.getStream()) {
+            private int writeCount;
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              out.write(bytes, offset, ++writeCount < 4 ? length : length / 2);
+              if (writeCount >= 4) {
+                throw new IOException("no space left");
+              }
+            }
+          };
+      Export export =
+          new Export(
+              cluster.client.getKeyReader(),
+              query,
+              exportFile.resumeExport(initial),
+              failingStream);
+      assertThatThrownBy(() -> export.run(exportFile::saveProgress)).hasMessage("no space left");
+    }
+    assertThat(file).doesNotExist();
+
+    runCommand("export", "mailbox", "--output", file)
+        .expectError("is for the keys of type 'script'", "delete that file");
+    runCommand("export", "script", "--output", directory).expectError("not a regular file");
+    assertThat(runCommand("export", "script", "--output", file).expectSuccess())
+        .contains("250 keys");
+
+    assertExport(file);
+  }
+
+  private static void assertExport(Path file) throws IOException {
+    List<JsonNode> lines =
+        Files.readAllLines(file).stream().map(JsonMapper.shared()::readTree).toList();
+    assertThat(lines)
+        .map(line -> line.get("key").asString())
+        .containsExactlyInAnyOrderElementsOf(KEYS);
+    for (JsonNode line : lines) {
+      assertThat(line.at("/values/count").asInt()).isEqualTo(1);
+      assertThat(line.at("/maps/entries/name")).isEqualTo(line.get("key"));
+      assertThat(line.at("/timers/0/name").asString()).isEqualTo("reminder");
+      assertThat(Instant.parse(line.at("/timers/0/due_time").asString())).isAfter(Instant.EPOCH);
+    }
   }
 
   private static CommandResult runCommand(Object... arguments) {

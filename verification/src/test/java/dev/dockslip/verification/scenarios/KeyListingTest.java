@@ -1,15 +1,24 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.MapState;
+import dev.dockslip.api.ValueState;
 import dev.dockslip.client.KeyPage;
 import dev.dockslip.client.KeyQuery;
+import dev.dockslip.client.ListedKey;
+import dev.dockslip.engine.NodeSettings;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,5 +96,50 @@ final class KeyListingTest extends KeySetScenario {
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageContaining("cursor");
     }
+  }
+
+  @Test
+  void stateOfLargeKeysContinuesAcrossPagesAndFaults() {
+    MapState<String> map = MapState.of("entries", String.class);
+    ValueState<String> document = ValueState.of("document", String.class);
+    eventHandler =
+        (context, event) -> {
+          countOrDelete(context, event);
+          context.state(document).set(context.key().repeat(100));
+          context
+              .state(map)
+              .put(event, context.key().startsWith("large") ? event.repeat(20_000) : event);
+          context.timers().set(event, Duration.ofDays(1), Codec.utf8(), event);
+        };
+    nodeSettings = NodeSettings.DEFAULT;
+    startCluster();
+    List<String> keys = List.of("large0", "large1", "small0", "small1", "small2");
+    List<String> events = createNames("event", 30);
+    events.forEach(event -> processEvents(keys, event));
+
+    Map<String, List<ListedKey>> partsByKey = new TreeMap<>();
+    for (int slice = 0; slice < 3; slice++) {
+      readListing(ALL_ITEMS.withState().withSlice(slice, 3), 2, this::scheduleRandomFault)
+          .forEach(
+              part -> partsByKey.computeIfAbsent(part.getKey(), _ -> new ArrayList<>()).add(part));
+    }
+
+    assertThat(partsByKey.keySet()).containsExactlyElementsOf(keys);
+    partsByKey.forEach(
+        (key, parts) -> {
+          assertThat(parts.size() > 1).as(key).isEqualTo(key.startsWith("large"));
+          assertThat(parts)
+              .filteredOn(part -> !part.isContinuation())
+              .containsExactly(parts.getFirst());
+          assertThat(parts.getFirst().getValue(COUNT)).contains(events.size());
+          assertThat(parts.getFirst().getValue(document)).contains(key.repeat(100));
+          assertThat(parts)
+              .flatMap(part -> part.getMapEntries(map).keySet())
+              .containsExactlyInAnyOrderElementsOf(events);
+          assertThat(parts)
+              .flatMap(ListedKey::getTimers)
+              .map(timer -> new String(timer.payload(), UTF_8))
+              .containsExactlyInAnyOrderElementsOf(events);
+        });
   }
 }

@@ -1,0 +1,95 @@
+package dev.dockslip.server.cli;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.export.Export;
+import dev.dockslip.server.export.ExportFile;
+import dev.dockslip.server.export.ExportProgress;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Writes the state of all keys of a type. */
+@Command(
+    name = "export",
+    description = {
+      "Write the values, maps and timers of a type's keys as NDJSON.",
+      "With --output, run it again to resume."
+    })
+final class ExportCommand extends KeyQueryCommand {
+  /** Each slice has a thread, and two pages in memory. */
+  private static final int MAX_SLICE_COUNT = 32;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "The file, which appears once it is complete (default: standard output).")
+  @Nullable Path file;
+
+  @Override
+  void execute(DockslipClient client) {
+    client.checkKeyType(keyType);
+    Placement placement = client.getPlacement();
+    ExportProgress initial =
+        ExportProgress.createInitial(
+            "%s in timeline %x of cluster %s"
+                .formatted(createQuery(), placement.timelineId(), placement.clusterId()),
+            Math.min(MAX_SLICE_COUNT, placement.partitions().size()));
+    try {
+      if (file == null) {
+        ExportProgress progress =
+            new Export(
+                    client.getKeyReader(),
+                    createQuery(),
+                    initial,
+                    new FileOutputStream(FileDescriptor.out))
+                .run(this::printProgress);
+        printProgress(progress);
+      } else {
+        exportToFile(client, initial, file);
+      }
+    } catch (IOException | InterruptedException exception) {
+      throw new IllegalStateException(
+          "the export is incomplete: "
+              + (exception instanceof FileSystemException ? exception : exception.getMessage())
+              + (file == null ? "" : "; the same command resumes it"),
+          exception);
+    }
+  }
+
+  private void exportToFile(DockslipClient client, ExportProgress initial, Path target)
+      throws IOException, InterruptedException {
+    try (ExportFile exportFile = new ExportFile(target)) {
+      ExportProgress result =
+          new Export(
+                  client.getKeyReader(),
+                  createQuery(),
+                  exportFile.resumeExport(initial),
+                  exportFile.getStream())
+              .run(
+                  progress -> {
+                    exportFile.saveProgress(progress);
+                    printProgress(progress);
+                  });
+      exportFile.finishExport();
+      output.printResult(
+          Map.of("key_count", result.keyCount(), "byte_count", result.byteCount()),
+          List.of(describeProgress(result) + " to " + target));
+    }
+  }
+
+  private void printProgress(ExportProgress progress) {
+    output.printProgress(describeProgress(progress));
+  }
+
+  private static String describeProgress(ExportProgress progress) {
+    return "Exported " + progress.keyCount() + " keys in " + progress.byteCount() + " bytes";
+  }
+}
