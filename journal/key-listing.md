@@ -37,3 +37,14 @@ An export is a listing whose entries carry state, in one slice of the hashes per
 
 A key can be larger than any page. Its position is then extended by that of its next map entry. Index rows end with 0xFF, so that a scan from such a position
 still finds the key, and no node has to parse a client's position.
+
+## A broadcast, exactly once
+
+| option | verdict |
+| --- | --- |
+| An idempotency key per event | Forgotten after 48 hours, and a row per key |
+| Export the keys, and `submit` that file | Correct only while that file exists |
+| A named producer whose source positions are computed from the keys' hashes | Built first, and needs no code in nodes. But two keys with one position can lose an event, a reused name is caught only by a few bits, and a key that is deleted between its listing and its event is created again |
+| **A position per name in each partition, stored in the entry that appends the events** | Chosen. The row belongs to all keys, so the child of a split gets it with no rule of its own |
+
+The client drives the pages, so a broadcast that nobody waits for stops, and nodes need no status or cancellation.

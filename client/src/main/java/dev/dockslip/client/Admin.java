@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.api.KeyType;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -340,6 +342,30 @@ public final class Admin {
                     listPartitions(),
                     (partition, pageToken) ->
                         new Request.PurgeKeyType(partition, keyType, pageToken)));
+  }
+
+  /**
+   * Sends {@code event} to every key of a type, exactly once per {@code name}. A broadcast that has
+   * failed or was interrupted continues when it is repeated, and a complete one then does nothing.
+   * A key that is created meanwhile gets the event at most once.
+   *
+   * <p>The future completes when every key has accepted the event, with the count of the pages that
+   * were answered to this call. It fails with {@code CONFLICT} if the name was used for other
+   * bytes.
+   */
+  public <E> CompletableFuture<Long> broadcastEvent(KeyType<E> keyType, String name, E event) {
+    return broadcastPayload(
+        keyType.name(), name, keyType.eventCodec().encode(event), keyCount -> {});
+  }
+
+  /**
+   * Like {@link #broadcastEvent}, for an encoded event.
+   *
+   * @param progressListener gets the count so far, on the event loop
+   */
+  public CompletableFuture<Long> broadcastPayload(
+      String keyType, String name, byte[] payload, LongConsumer progressListener) {
+    return new KeyBroadcast(router, keyType, name, payload, progressListener).start();
   }
 
   /** Reports what the partitions with suspended calls have lost in a recovery or a restore. */

@@ -18,7 +18,7 @@ public final class KeyQuery {
 
   /** Selects all keys of the type with the name {@code keyType}. */
   public static KeyQuery of(String keyType) {
-    return new KeyQuery(new KeyScan(keyType, 0, Long.MAX_VALUE, KeyScan.Detail.KEY));
+    return new KeyQuery(KeyScan.createForAllKeys(keyType));
   }
 
   /** Makes each listed key carry its values, maps and timers. */

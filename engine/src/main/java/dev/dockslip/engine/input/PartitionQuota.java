@@ -67,6 +67,14 @@ public final class PartitionQuota {
     }
   }
 
+  /** Refuses input that an operator generates, unless half of the quota is left for producers. */
+  public void checkBulkCapacity() {
+    checkCapacity(/* isRepeat= */ () -> false, List.of());
+    if (context.journal().getHeader().backlogBytes > context.settings().maxBacklogBytes() / 2) {
+      throw createRefusal(describeBacklog() + ", of which a broadcast may use half");
+    }
+  }
+
   /** Refuses messages while no handler runs. Their sender keeps them, and tries again. */
   void checkMessageCapacity() {
     if (areHandlersStopped()) {

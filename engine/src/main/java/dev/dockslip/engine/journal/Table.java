@@ -85,7 +85,9 @@ public enum Table {
   /** One row, in the child of a split: the streams that wait for those of its parent. */
   SPLIT_HOLDS(74, Owner.PARTITION),
   /** Key type, attribute, the attribute's value, hash, key: the indexes that list a type's keys. */
-  KEY_INDEX(80, Owner.DERIVED);
+  KEY_INDEX(80, Owner.DERIVED),
+  /** Key type, name: a broadcast's payload hash, and its next position in {@link #KEY_INDEX}. */
+  BROADCAST(81, Owner.ALL_KEYS);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

@@ -5,7 +5,6 @@ import dev.dockslip.engine.key.KeyIndex;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.KeyScan;
 import java.util.ArrayList;
@@ -28,9 +27,8 @@ record IndexPage(List<KeyIndex.Row> rows, byte @Nullable [] nextPosition, long l
           "partition %d is still indexing the keys of an earlier data format"
               .formatted(context.partition()));
     }
-    Placement placement = context.placement();
-    long lastHash =
-        Math.min(scan.lastHash(), placement.getLastHash(placement.getGroup(context.partition())));
+
+    long lastHash = Math.min(scan.lastHash(), context.getLastHash());
 
     byte[] prefix = KeyIndex.createPrefix(scan.keyType(), KeyIndex.ALL_KEYS);
     byte[] startKey =

@@ -57,6 +57,11 @@ public record LeaderContext(
     }
   }
 
+  /** Returns the highest hash that this leader owns. */
+  public long getLastHash() {
+    return placement.getLastHash(placement.getGroup(partition));
+  }
+
   public boolean ownsKey(String key) {
     return placement.findPartition(key).id() == partition;
   }

@@ -28,6 +28,7 @@ import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.listing.Broadcasts;
 import dev.dockslip.engine.listing.KeyScans;
 import dev.dockslip.engine.message.MessageSender;
 import dev.dockslip.engine.message.Outbox;
@@ -96,6 +97,7 @@ public final class PartitionProcessor {
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
   private final Subscriptions subscriptions;
+  private final Broadcasts broadcasts;
   private final RequestRouter router;
   private final PartitionQuota partitionQuota;
   private final WorkScheduler scheduler;
@@ -166,6 +168,7 @@ public final class PartitionProcessor {
             partitionQuota,
             arrivals);
     subscriptions = new Subscriptions(context, streams);
+    broadcasts = new Broadcasts(context, keys, partitionQuota);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
     router =
         new RequestRouter(
@@ -186,6 +189,7 @@ public final class PartitionProcessor {
                 deadLetters,
                 streams),
             new KeyScans(context, keys),
+            broadcasts,
             this::getStatus);
     // A round's two bounds have the same cost.
     double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();
@@ -422,7 +426,10 @@ public final class PartitionProcessor {
   }
 
   private InputOutcomes getOutcomes(Trigger.Event event) {
-    return IdempotencyTable.isIdempotent(event) ? idempotencyKeys : producers;
+    if (IdempotencyTable.isIdempotent(event)) {
+      return idempotencyKeys;
+    }
+    return Broadcasts.isBroadcast(event) ? broadcasts : producers;
   }
 
   /** Charges the previous step, and returns whether the round has room for another. */

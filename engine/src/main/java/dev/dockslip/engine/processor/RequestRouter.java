@@ -12,6 +12,7 @@ import dev.dockslip.engine.input.InputResultRows;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyReadReserve;
+import dev.dockslip.engine.listing.Broadcasts;
 import dev.dockslip.engine.listing.KeyScans;
 import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.output.Streams;
@@ -39,6 +40,7 @@ final class RequestRouter {
   private final Calls calls;
   private final Purges purges;
   private final KeyScans keyScans;
+  private final Broadcasts broadcasts;
   private final KeyReadReserve readReserve;
 
   /** For fetches and listings, which would otherwise use up the reserve of key reads. */
@@ -58,6 +60,7 @@ final class RequestRouter {
       Calls calls,
       Purges purges,
       KeyScans keyScans,
+      Broadcasts broadcasts,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.streams = streams;
@@ -71,6 +74,7 @@ final class RequestRouter {
     this.calls = calls;
     this.purges = purges;
     this.keyScans = keyScans;
+    this.broadcasts = broadcasts;
     readReserve = new KeyReadReserve(context);
     bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
@@ -121,6 +125,7 @@ final class RequestRouter {
                 caller,
                 () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ScanKeys scan -> keyScans.scanKeys(caller, scan);
+        case Request.Broadcast broadcast -> broadcasts.broadcastPage(caller, broadcast);
         case Request.ListFailures list ->
             answerListing(caller, list, () -> queries.listFailures(list));
         case Request.ListFailedInputs list ->

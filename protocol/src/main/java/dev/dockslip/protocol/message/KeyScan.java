@@ -16,6 +16,10 @@ public record KeyScan(String keyType, long firstHash, long lastHash, Detail deta
     STATE
   }
 
+  public static KeyScan createForAllKeys(String keyType) {
+    return new KeyScan(keyType, 0, Long.MAX_VALUE, Detail.KEY);
+  }
+
   public KeyScan withHashRange(long newFirstHash, long newLastHash) {
     return new KeyScan(keyType, newFirstHash, newLastHash, detail);
   }

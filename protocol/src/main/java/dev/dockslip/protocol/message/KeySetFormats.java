@@ -24,6 +24,32 @@ final class KeySetFormats {
                       reader.readVarintAsInt(),
                       reader.readVarintAsInt())),
           new MessageFormat<>(
+              81,
+              Request.Broadcast.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.keyType())
+                      .writeString(request.name())
+                      .writeBytes(request.payload()),
+              reader ->
+                  new Request.Broadcast(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readBytes())),
+          new MessageFormat<>(
+              181,
+              Response.BroadcastPage.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.keyCount())
+                      .writeBoolean(response.isDone())
+                      .writeLong(response.lastHash()),
+              reader ->
+                  new Response.BroadcastPage(
+                      reader.readVarintAsInt(), reader.readBoolean(), reader.readLong())),
+          new MessageFormat<>(
               180,
               Response.ScannedKeys.class,
               (response, writer) ->

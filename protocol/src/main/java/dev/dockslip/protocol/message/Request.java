@@ -341,6 +341,14 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
+   * Appends {@code payload} to the inboxes of the next page of keys, in the broadcast with {@code
+   * name}. The partition stores how far that is. Answered by {@link Response.BroadcastPage}, or by
+   * {@code CONFLICT} if the name was used for another payload.
+   */
+  record Broadcast(int partition, String keyType, String name, byte[] payload)
+      implements ToPartition {}
+
+  /**
    * An operator's command. Answered by {@link Response.CommandResult}, or by {@code CONFLICT} if
    * the target is gone, which can include a retry of a command that took effect.
    *

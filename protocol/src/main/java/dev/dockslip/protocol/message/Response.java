@@ -232,6 +232,14 @@ public sealed interface Response extends Message {
   record Keys(List<KeyName> keys) implements Response {}
 
   /**
+   * The result of one {@link Request.Broadcast}.
+   *
+   * @param isDone whether no key of this partition is left
+   * @param lastHash the highest that the partition owns
+   */
+  record BroadcastPage(int keyCount, boolean isDone, long lastHash) implements Response {}
+
+  /**
    * A page of a {@link KeyScan}. Any page may be empty.
    *
    * @param count the keys of this page, which has no entries if the scan only counts

@@ -2,8 +2,10 @@ package dev.dockslip.server.api;
 
 import dev.dockslip.client.KeyQuery;
 import dev.dockslip.client.KeyReader;
+import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import dev.dockslip.server.journal.KeyJson;
@@ -26,7 +28,10 @@ final class KeyTypeRoutes {
         Route.get("/v1/keys/{type}", Role.CONSUME)
             .acceptQuery("cursor", "limit", "state")
             .handleRequest(this::listKeys),
-        Route.get("/v1/key-types/{type}/count", Role.CONSUME).handleRequest(this::countKeys));
+        Route.get("/v1/key-types/{type}/count", Role.CONSUME).handleRequest(this::countKeys),
+        Route.post("/v1/key-types/{type}/broadcasts/{name}", Role.ADMIN)
+            .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
+            .handleBody(this::broadcastEvent));
   }
 
   private CompletableFuture<ApiResponse> listKeys(ApiRequest request) {
@@ -47,6 +52,17 @@ final class KeyTypeRoutes {
         .getClient()
         .getKeyReader()
         .countKeys(createQuery(request))
+        .thenApply(count -> ApiResponse.ofJson(Map.of("count", count)));
+  }
+
+  private CompletableFuture<ApiResponse> broadcastEvent(ApiRequest request, byte[] body) {
+    byte[] payload =
+        request.mediaType().equals(Json.MEDIA_TYPE) ? Json.removeByteOrderMark(body) : body;
+    return context
+        .getClient()
+        .getAdmin()
+        .broadcastPayload(
+            context.getKeyType(request), request.getParameter("name"), payload, _ -> {})
         .thenApply(count -> ApiResponse.ofJson(Map.of("count", count)));
   }
 

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       KeyListCommand.class,
       KeyCountCommand.class,
+      KeyBroadcastCommand.class,
       KeyStateCommand.class,
       KeyTimersCommand.class,
       KeyJournalCommand.class,

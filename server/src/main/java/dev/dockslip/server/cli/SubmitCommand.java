@@ -18,10 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,7 +33,6 @@ import picocli.CommandLine.Parameters;
 final class SubmitCommand extends AdminCommand {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int CHUNK_BYTES = 1 << 16;
-  private static final long PROGRESS_INTERVAL_SECONDS = 1;
 
   /** Small enough that a working cluster drains it well within the timeout. */
   private static final long BUFFER_BYTES = 8 << 20;
@@ -74,7 +69,8 @@ final class SubmitCommand extends AdminCommand {
               spool.appendLine(line);
             });
     try (InputStream input = file.equals(STANDARD_INPUT) ? System.in : Files.newInputStream(file);
-        var _ = new ProgressReporter(() -> "Validated " + spool.getEventCount() + " events")) {
+        var _ =
+            new ProgressReporter(output, () -> "Validated " + spool.getEventCount() + " events")) {
       for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
           chunk.length > 0;
           chunk = input.readNBytes(CHUNK_BYTES)) {
@@ -116,7 +112,7 @@ final class SubmitCommand extends AdminCommand {
     }
     SubmitTally tally = new SubmitTally(inputName, spool.getEventCount());
     String error = null;
-    try (var _ = new ProgressReporter(() -> tally.getResult().formatCounts());
+    try (var _ = new ProgressReporter(output, () -> tally.getResult().formatCounts());
         producer) {
       producer.readEarlierFailures(/* firstPosition= */ 1, tally::addEarlierFailure).join();
       spool.readLines(spool.getEventCount(), line -> submitLine(producer, line, tally));
@@ -161,24 +157,5 @@ final class SubmitCommand extends AdminCommand {
 
   private String describeInput() {
     return file.equals(STANDARD_INPUT) ? "standard input" : file.toString();
-  }
-
-  /** Prints a line to standard error at intervals, until it is closed. */
-  private final class ProgressReporter implements AutoCloseable {
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-
-    ProgressReporter(Supplier<String> progress) {
-      var _ =
-          timer.scheduleWithFixedDelay(
-              () -> output.printProgress(progress.get()),
-              PROGRESS_INTERVAL_SECONDS,
-              PROGRESS_INTERVAL_SECONDS,
-              TimeUnit.SECONDS);
-    }
-
-    @Override
-    public void close() {
-      timer.close();
-    }
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.KeyQuery;
+import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.api.ApiClient;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +138,44 @@ class KeySetCommandsTest {
         .contains("250 keys");
 
     assertExport(file);
+  }
+
+  @Test
+  void broadcastsOncePerName() {
+    List<String> mailboxes = List.of("first", "second");
+    mailboxes.forEach(
+        key ->
+            cluster
+                .client
+                .submitEvent(
+                    Submission.of(ScriptedApplication.MAILBOXES, key, "created"),
+                    "id",
+                    Duration.ofSeconds(30))
+                .join());
+
+    runCommand("key", "broadcast", "mailbox", "--name", "a", "--event", "{")
+        .expectError("cannot be decoded");
+    assertThat(
+            runCommand("key", "broadcast", "mailbox", "--name", "a", "--event", "\"A\"")
+                .expectSuccess())
+        .contains("is complete");
+    assertThat(api.post("/v1/key-types/mailbox/broadcasts/a", "\"A\"").text())
+        .isEqualTo("{\"count\":0}");
+    runCommand("key", "broadcast", "mailbox", "--name", "a", "--event", "\"B\"")
+        .expectError("was used for another event");
+    api.post("/v1/key-types/mailbox/broadcasts/b", "\"B\"").expectStatus(200);
+
+    for (String key : mailboxes) {
+      cluster
+          .client
+          .submitEvent(
+              Submission.of(ScriptedApplication.MAILBOXES, key, "last"),
+              "last",
+              Duration.ofSeconds(30))
+          .join();
+      assertThat(cluster.readHistory(ScriptedApplication.MAILBOXES, key))
+          .containsExactly("created", "A", "B", "last");
+    }
   }
 
   private static void assertExport(Path file) throws IOException {
