@@ -107,7 +107,8 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 
 ## All keys of a type
 
-- [Listing keys](key-listing.md)
+- [Listing, exporting and broadcasting](key-listing.md)
+- [Search attributes](search-attributes.md)
 
 ## Speed
 

@@ -33,7 +33,17 @@ public record Application(
 
   /** A key type and its handler. */
   public record KeyTypeBinding<E>(
-      KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {}
+      KeyType<E> keyType,
+      KeyedHandler<E> handler,
+      FailurePolicy failurePolicy,
+      Map<String, Attribute<?>> attributes) {
+
+    /** Creates a binding without attributes. */
+    public KeyTypeBinding(
+        KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {
+      this(keyType, handler, failurePolicy, Map.of());
+    }
+  }
 
   /** Where a service's calls go, and their limits. */
   public record ServiceBinding(
@@ -86,11 +96,16 @@ public record Application(
     private Builder() {}
 
     public <E> Builder addKeyType(KeyType<E> keyType, KeyedHandler<E> handler) {
+      Map<String, Attribute<?>> attributes = new TreeMap<>();
+      handler
+          .getAttributes()
+          .forEach(attribute -> addUnique(attributes, "attribute", attribute.name(), attribute));
       return addUnique(
           keyTypes,
           "key type",
           keyType.name(),
-          new KeyTypeBinding<>(keyType, handler, handler.getFailurePolicy()));
+          new KeyTypeBinding<>(
+              keyType, handler, handler.getFailurePolicy(), copyOrdered(attributes)));
     }
 
     /**

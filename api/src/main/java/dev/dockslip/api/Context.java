@@ -30,6 +30,13 @@ public interface Context {
   /** Returns this key's entries of {@code state}. */
   <V> StoredMap<V> state(MapState<V> state);
 
+  /**
+   * Returns this key's value of {@code attribute}. The index changes in this invocation's record,
+   * and setting the current value writes nothing. Each attribute that is set counts as one of the
+   * key's value states.
+   */
+  <T> StoredValue<T> attribute(Attribute<T> attribute);
+
   /** Returns this key's timers. */
   Timers timers();
 

@@ -1,5 +1,7 @@
 package dev.dockslip.api;
 
+import java.util.List;
+
 /**
  * The code of one key type. Each run of a method is an <em>invocation</em>, and all that it does
  * through its {@link Context} commits as one record, exactly once or not at all.
@@ -42,5 +44,13 @@ public interface KeyedHandler<E> {
   /** Returns what happens when a method of this handler throws. It is read once, at the start. */
   default FailurePolicy getFailurePolicy() {
     return FailurePolicy.DEFAULT;
+  }
+
+  /**
+   * Returns the attributes by which this type's keys can be searched. It is read once, at the
+   * start.
+   */
+  default List<Attribute<?>> getAttributes() {
+    return List.of();
   }
 }

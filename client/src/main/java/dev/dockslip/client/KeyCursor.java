@@ -47,6 +47,7 @@ final class KeyCursor {
     ByteWriter writer =
         new ByteWriter()
             .writeString(scan.keyType())
+            .writeString(scan.filter())
             .writeLong(scan.firstHash())
             .writeLong(scan.lastHash())
             .writeEnum(scan.detail());

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists and counts the keys of a type. A key exists from its first accepted input until it is
  * deleted. A listing is no snapshot: it has each key that exists throughout it exactly once, and
- * any other at most once. Thread-safe.
+ * any other at most once. But one whose attribute changes meanwhile can be missed or repeated by a
+ * query on it. Thread-safe.
  */
 public final class KeyReader {
   /** The highest {@code limit} of a page. */
@@ -20,7 +21,8 @@ public final class KeyReader {
   }
 
   /**
-   * Reads up to {@code limit} keys, in the order of their hashes.
+   * Reads up to {@code limit} keys, in the order of their hashes, or of the query's first
+   * attribute.
    *
    * @param cursor null, or the previous page's {@code nextCursor}. It never expires, and stays
    *     valid in other clients and across failovers, splits and restores

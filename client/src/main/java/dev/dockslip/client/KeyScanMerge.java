@@ -29,6 +29,8 @@ final class KeyScanMerge {
   /** A page ends with the entry that reaches this size. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  private static final int MIN_SHARE = 8;
+
   /** {@code nextPosition} is null at the end of the scan. */
   record Result(long count, List<KeyEntry> entries, byte @Nullable [] nextPosition) {}
 
@@ -104,15 +106,21 @@ final class KeyScanMerge {
       return;
     }
     List<Range> unread;
-    if (isCount) {
+    if (isCount || !ranges.element().scan().isInHashOrder()) {
       unread = ranges.stream().filter(Range::needsPage).toList();
       ranges.removeIf(Range::needsPage);
     } else {
       unread = List.of(ranges.remove());
     }
     pendingCallCount = unread.size();
-    unread.forEach(
-        range -> readRange(range, limit - entries.size(), (int) (MAX_PAGE_BYTES - byteCount)));
+    int rangeLimit = computeShare(limit - entries.size(), unread.size());
+    int maxBytes = computeShare(MAX_PAGE_BYTES - byteCount, unread.size());
+    unread.forEach(range -> readRange(range, rangeLimit, maxBytes));
+  }
+
+  /** Asks each range for twice its share, so that one round usually fills the page. */
+  private static int computeShare(long total, int rangeCount) {
+    return (int) Math.min(total, 2 * total / rangeCount + MIN_SHARE);
   }
 
   private void readRange(Range range, int rangeLimit, int maxBytes) {

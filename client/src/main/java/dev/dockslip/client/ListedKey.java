@@ -1,5 +1,8 @@
 package dev.dockslip.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.dockslip.api.Attribute;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.api.codec.VersionedCodec;
@@ -41,6 +44,14 @@ public final class ListedKey {
   /** Returns a value state, which is empty if the key has not set it. */
   public <T> Optional<T> getValue(ValueState<T> state) {
     return StateReader.findValue(getState().values(), state.name(), state.codec());
+  }
+
+  /** Returns a search attribute, which is empty if the key has not set it. */
+  public <T> Optional<T> getAttribute(Attribute<T> attribute) {
+    return getState().values().stream()
+        .filter(value -> value.name().equals(attribute.getValueName()))
+        .findFirst()
+        .map(value -> attribute.parseValue(new String(value.value(), UTF_8)));
   }
 
   /** Returns the entries of a map state, in the order of their keys' UTF-8 bytes. */

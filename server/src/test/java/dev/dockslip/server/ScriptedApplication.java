@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ApplicationProvider;
+import dev.dockslip.api.Attribute;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.Context;
@@ -34,6 +35,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
   public static final ValueState<String[]> HISTORY = ValueState.of("history", String[].class);
   public static final ValueState<Integer> COUNT = ValueState.of("count", Integer.class);
   public static final MapState<String> ENTRIES = MapState.of("entries", String.class);
+  private static final Attribute<String> CARRIER = Attribute.ofText("carrier");
   public static final Output<String> NOTES = Output.of("notes", String.class);
   public static final String SERVICE_URL_PROPERTY = "service.url";
 
@@ -101,6 +103,11 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
     return new FailurePolicy(2, Duration.ofMillis(10), FailurePolicy.Action.PAUSE_KEY);
   }
 
+  @Override
+  public List<Attribute<?>> getAttributes() {
+    return List.of(CARRIER);
+  }
+
   private static void runStep(Context context, Step step, List<String> results) {
     String name = step.name();
     String value = step.value();
@@ -108,6 +115,7 @@ public final class ScriptedApplication implements ApplicationProvider, KeyedHand
       case RECORD -> results.add(value);
       case LOG -> LoggerFactory.getLogger(ScriptedApplication.class).info("Logged {}", value);
       case INCREMENT -> context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
+      case SET_CARRIER -> context.attribute(CARRIER).set(value);
       case PUT_ENTRY -> context.state(ENTRIES).put(name, value);
       case REMOVE_ENTRY -> context.state(ENTRIES).remove(value);
       case CLEAR_ENTRIES -> context.state(ENTRIES).clear();

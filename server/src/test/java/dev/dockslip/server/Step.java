@@ -7,6 +7,7 @@ public record Step(Action action, String name, String value) {
     RECORD,
     LOG,
     INCREMENT,
+    SET_CARRIER,
     PUT_ENTRY,
     REMOVE_ENTRY,
     CLEAR_ENTRIES,

@@ -7,8 +7,8 @@ import dev.dockslip.engine.key.KeyIndex;
 import dev.dockslip.storage.state.PointKeyPage;
 
 /**
- * Adds the {@link Table#KEY_INDEX} rows that formats 1 to 3 lack, once per partition. Each node
- * lists its point rows in an order of its own, so a new leader starts again.
+ * Adds the {@link KeyIndex} rows that formats 1 to 3 lack, once per partition. Each node lists its
+ * point rows in an order of its own, so a new leader starts again.
  */
 public final class KeyIndexBackfill {
   private final Journal journal;

@@ -3,6 +3,7 @@ package dev.dockslip.engine.invocation;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.Attribute;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.CallTimeoutException;
 import dev.dockslip.api.Codec;
@@ -301,6 +302,15 @@ public final class InvocationContext implements Context {
   public <V> StoredMap<V> state(MapState<V> state) {
     stateListener.onState(state.name(), /* isMap= */ true, state.valueCodec());
     return new StateViews.MapView<>(state, data, guard, this::checkEffectSize);
+  }
+
+  @Override
+  public <T> StoredValue<T> attribute(Attribute<T> attribute) {
+    boolean isDeclared =
+        requireNonNull(application.keyTypes().get(keyId.getKeyType()))
+            .attributes()
+            .containsKey(attribute.name());
+    return new AttributeView<>(attribute, isDeclared, data, guard);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.listing.Broadcasts;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
@@ -104,6 +105,14 @@ public final class InvocationStarter {
         return null;
       }
       return startFirstTimer(row, keys.findWatermark(row, dueTime));
+    }
+    if (row.lastRecordIndex == 0
+        && row.data.isEmpty()
+        && Broadcasts.isUnstartedBroadcast(item.invocation())) {
+      // The key was deleted while the event waited, and must not be created again.
+      keys.removeInboxHead(row);
+      keys.save(row);
+      return null;
     }
     return item.invocation().redriven()
         ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)

@@ -75,6 +75,9 @@ public final class KeyData {
 
   private @Nullable Literals literals;
 
+  /** False only if the attributes are those of the stored row. */
+  public boolean mayHaveChangedAttributes;
+
   /** Creates the data of a new key, which refers to no dictionary. */
   public KeyData(KeyId keyId, RowReader base) {
     this(keyId, base, RowDictionary.EMPTY);
@@ -219,6 +222,7 @@ public final class KeyData {
   }
 
   public void clear() {
+    mayHaveChangedAttributes = true;
     if (hasOwnRows) {
       rows.deletePrefix(Table.KEY_DATA.startKey(keyId).toByteArray());
     }

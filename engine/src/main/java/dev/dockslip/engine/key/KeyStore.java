@@ -88,6 +88,7 @@ public final class KeyStore {
    * later.
    */
   public void save(KeyRow row, long hintDelayMillis) {
+    KeyIndex.updateRows(journal, row);
     if (!row.hadOwnRows && row.data.hasOwnRows()) {
       journal.createBundle(row.id);
     }
@@ -104,7 +105,7 @@ public final class KeyStore {
     if (row.isRunnable()) {
       runQueue.add(row.id, /* hasDueTimer= */ row.getBlockedDueTime() != TimeIndex.NO_TIME);
     }
-    KeyIndex.updateRows(journal, row);
+
     if (row.isEmpty()) {
       journal.delete(row.id.getRowKey());
       lastSavedRow = null;

@@ -57,6 +57,12 @@ public final class Broadcasts implements InputOutcomes {
     return event.producerId().startsWith(PRODUCER_PREFIX);
   }
 
+  public static boolean isUnstartedBroadcast(Invocation invocation) {
+    return !invocation.redriven()
+        && invocation.trigger() instanceof Trigger.Event event
+        && isBroadcast(event);
+  }
+
   public void broadcastPage(Caller caller, Request.Broadcast request) {
     RequestException.validate(
         () -> {
@@ -128,6 +134,7 @@ public final class Broadcasts implements InputOutcomes {
         : IndexPage.readPage(
             context,
             scan,
+            KeyFilter.parseFilter(context, scan).getScannedRange(),
             position,
             Math.ceilDiv(context.limits().pageRowCount(), PAGE_ROWS_PER_KEY));
   }

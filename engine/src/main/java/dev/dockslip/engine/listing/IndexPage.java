@@ -7,6 +7,7 @@ import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.KeyScan;
+import dev.dockslip.storage.state.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 record IndexPage(List<KeyIndex.Row> rows, byte @Nullable [] nextPosition, long lastHash) {
 
   /** Visits up to {@code maxRowCount} rows from {@code position} on. */
-  static IndexPage readPage(LeaderContext context, KeyScan scan, byte[] position, int maxRowCount) {
+  static IndexPage readPage(
+      LeaderContext context,
+      KeyScan scan,
+      KeyFilter.Range range,
+      byte[] position,
+      int maxRowCount) {
     if (!context.journal().getHeader().hasKeyIndex) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
@@ -30,11 +36,14 @@ record IndexPage(List<KeyIndex.Row> rows, byte @Nullable [] nextPosition, long l
 
     long lastHash = Math.min(scan.lastHash(), context.getLastHash());
 
-    byte[] prefix = KeyIndex.createPrefix(scan.keyType(), KeyIndex.ALL_KEYS);
+    byte[] prefix = KeyIndex.createPrefix(scan.keyType(), range.attribute());
     byte[] startKey =
-        new ByteWriter().writeRaw(prefix).writeRaw(scan.clampPosition(position)).toByteArray();
+        new ByteWriter()
+            .writeRaw(prefix)
+            .writeRaw(RowKeys.getGreaterKey(position, range.start()))
+            .toByteArray();
     List<KeyIndex.Row> rows = new ArrayList<>();
-    // The filter would pass all rows that a split has moved, without a bound.
+    // The journal's filter would pass all rows that a split has moved, without a bound.
     context
         .journal()
         .scanUnfiltered(
@@ -42,9 +51,12 @@ record IndexPage(List<KeyIndex.Row> rows, byte @Nullable [] nextPosition, long l
             startKey,
             (rowKey, _) -> {
               KeyIndex.Row row = KeyIndex.decodeRow(rowKey);
-              return row.hash() <= lastHash && rows.add(row) && rows.size() <= maxRowCount;
+              boolean isPastEnd =
+                  scan.isInHashOrder() ? row.hash() > lastHash : !range.contains(row.position());
+              return !isPastEnd && rows.add(row) && rows.size() <= maxRowCount;
             });
     byte[] nextPosition = rows.size() > maxRowCount ? rows.removeLast().position() : null;
+    rows.removeIf(row -> row.hash() < scan.firstHash() || row.hash() > lastHash);
     return new IndexPage(rows, nextPosition, lastHash);
   }
 

@@ -6,7 +6,6 @@ import dev.dockslip.engine.key.KeyIndex;
 import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
-import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.KeyEntry;
@@ -40,44 +39,58 @@ public final class KeyScans {
 
   public void scanKeys(Caller caller, Request.ScanKeys request) {
     KeyScan scan = request.scan();
-    RequestException.validate(() -> context.checkKeyType(scan.keyType()));
-    if (scan.detail() == KeyScan.Detail.STATE) {
+    KeyFilter filter = KeyFilter.parseFilter(context, scan);
+    boolean hasState = scan.detail() == KeyScan.Detail.STATE;
+    if (hasState || filter.needsMainRows()) {
       // The index is read again after the load, since the keys may change meanwhile.
       loader.answerAfterLoad(
           caller,
-          readIndex(request).listKeyIds(scan.keyType()),
-          /* includesData= */ true,
-          () -> readPage(request));
+          readIndex(request, filter).listKeyIds(scan.keyType()),
+          hasState,
+          () -> readPage(request, filter));
     } else {
-      context.respondAfterCommit(caller, readPage(request));
+      context.respondAfterCommit(caller, readPage(request, filter));
     }
   }
 
-  private IndexPage readIndex(Request.ScanKeys request) {
+  private IndexPage readIndex(Request.ScanKeys request, KeyFilter filter) {
     context.checkUnsentResponses(/* isRead= */ true);
-    int pageRowCount = context.limits().pageRowCount();
-    int maxRowCount =
-        request.scan().detail() == KeyScan.Detail.STATE
-            ? Math.ceilDiv(pageRowCount, PAGE_ROWS_PER_STATE)
-            : INDEX_ROWS_PER_PAGE_ROW * pageRowCount;
+    int maxRowCount = context.limits().pageRowCount();
+    if (request.scan().detail() == KeyScan.Detail.STATE) {
+      maxRowCount = Math.ceilDiv(maxRowCount, PAGE_ROWS_PER_STATE);
+    } else if (!filter.needsMainRows()) {
+      maxRowCount *= INDEX_ROWS_PER_PAGE_ROW;
+    }
     return IndexPage.readPage(
-        context, request.scan(), request.position(), Math.clamp(request.limit(), 1, maxRowCount));
+        context,
+        request.scan(),
+        filter.getScannedRange(),
+        request.position(),
+        filter.needsMainRows() ? maxRowCount : Math.clamp(request.limit(), 1, maxRowCount));
   }
 
-  private Response.ScannedKeys readPage(Request.ScanKeys request) {
-    IndexPage page = readIndex(request);
-    if (request.scan().detail() == KeyScan.Detail.COUNT) {
+  private Response.ScannedKeys readPage(Request.ScanKeys request, KeyFilter filter) {
+    KeyScan scan = request.scan();
+    IndexPage page = readIndex(request, filter);
+    List<KeyIndex.Row> matches =
+        filter.needsMainRows()
+            ? page.rows().stream()
+                .filter(
+                    row -> filter.matchesData(keys.load(new KeyId(scan.keyType(), row.key())).data))
+                .toList()
+            : page.rows();
+    if (scan.detail() == KeyScan.Detail.COUNT) {
       return new Response.ScannedKeys(
-          page.rows().size(), List.of(), page.nextPosition(), page.lastHash());
+          matches.size(), List.of(), page.nextPosition(), page.lastHash());
     }
     int maxBytes = Math.clamp(request.maxBytes(), 1, Limits.MAX_PAYLOAD_BYTES);
     List<KeyEntry> entries = new ArrayList<>();
     byte[] nextPosition = null;
     long byteCount = 0;
-    for (Iterator<KeyIndex.Row> rows = page.rows().iterator();
+    for (Iterator<KeyIndex.Row> rows = matches.iterator();
         nextPosition == null && rows.hasNext(); ) {
       KeyIndex.Row row = rows.next();
-      if (byteCount >= maxBytes) {
+      if (byteCount >= maxBytes || entries.size() == Math.max(1, request.limit())) {
         nextPosition = row.position();
       } else {
         nextPosition = addEntry(request, row, maxBytes, entries);

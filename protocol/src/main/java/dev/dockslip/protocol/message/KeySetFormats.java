@@ -70,6 +70,7 @@ final class KeySetFormats {
   private static ByteWriter writeScan(KeyScan scan, ByteWriter writer) {
     return writer
         .writeString(scan.keyType())
+        .writeString(scan.filter())
         .writeLong(scan.firstHash())
         .writeLong(scan.lastHash())
         .writeEnum(scan.detail());
@@ -77,6 +78,7 @@ final class KeySetFormats {
 
   private static KeyScan readScan(ByteReader reader) {
     return new KeyScan(
+        reader.readString(),
         reader.readString(),
         reader.readLong(),
         reader.readLong(),

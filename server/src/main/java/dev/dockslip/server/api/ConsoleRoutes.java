@@ -22,6 +22,7 @@ final class ConsoleRoutes {
           "failures",
           "format",
           "key",
+          "keys",
           "overview",
           "record");
 

@@ -26,9 +26,11 @@ final class KeyTypeRoutes {
   List<Route> createRoutes() {
     return List.of(
         Route.get("/v1/keys/{type}", Role.CONSUME)
-            .acceptQuery("cursor", "limit", "state")
+            .acceptQuery("cursor", "limit", "state", "where")
             .handleRequest(this::listKeys),
-        Route.get("/v1/key-types/{type}/count", Role.CONSUME).handleRequest(this::countKeys),
+        Route.get("/v1/key-types/{type}/count", Role.CONSUME)
+            .acceptQuery("where")
+            .handleRequest(this::countKeys),
         Route.post("/v1/key-types/{type}/broadcasts/{name}", Role.ADMIN)
             .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
             .handleBody(this::broadcastEvent));
@@ -67,6 +69,8 @@ final class KeyTypeRoutes {
   }
 
   private KeyQuery createQuery(ApiRequest request) {
-    return KeyQuery.of(context.getKeyType(request));
+    KeyQuery query = KeyQuery.of(context.getKeyType(request));
+    String filter = request.parameters().get("where");
+    return filter == null ? query : query.where(filter);
   }
 }

@@ -53,7 +53,8 @@ public final class ApplicationBoundary {
     return new KeyTypeBinding<>(
         new KeyType<>(binding.keyType().name(), wrapCodec(binding.keyType().eventCodec())),
         wrapHandler(binding.handler()),
-        binding.failurePolicy());
+        binding.failurePolicy(),
+        binding.attributes());
   }
 
   private <T> Codec<T> wrapCodec(Codec<T> codec) {

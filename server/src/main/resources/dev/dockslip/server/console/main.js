@@ -1,12 +1,13 @@
-// Sign-in, and the choice of a page by the URL's fragment: #overview, #failures or #key?type=T&key=K.
+// Sign-in, and the choice of a page by the URL's fragment: #overview, #failures, #keys?type=T&where=W or #key?type=T&key=K.
 
 import { fetchJson, hasToken, removeToken, session, storeToken } from "./api.js";
 import { createElement, createErrorText, formatKeyUrl } from "./elements.js";
 import { createFailuresPage } from "./failures.js";
 import { createKeyPage } from "./key.js";
+import { createKeysPage } from "./keys.js";
 import { createOverviewPage } from "./overview.js";
 
-const PAGES = new Map([["#failures", createFailuresPage], ["#key", createKeyPage]]);
+const PAGES = new Map([["#failures", createFailuresPage], ["#key", createKeyPage], ["#keys", createKeysPage]]);
 
 const main = document.querySelector("main");
 const searchForm = document.querySelector("#search");

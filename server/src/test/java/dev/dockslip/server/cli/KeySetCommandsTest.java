@@ -50,6 +50,7 @@ class KeySetCommandsTest {
                 cluster.submitScript(
                     key,
                     Step.Action.INCREMENT.toStep(),
+                    Step.Action.SET_CARRIER.with(key.endsWith("7") ? "Smith and Sons" : "other"),
                     Step.Action.PUT_ENTRY.with("name", key),
                     Step.Action.SET_TIMER.with("reminder", "PT1H")))
         .toList()
@@ -176,6 +177,28 @@ class KeySetCommandsTest {
       assertThat(cluster.readHistory(ScriptedApplication.MAILBOXES, key))
           .containsExactly("created", "A", "B", "last");
     }
+  }
+
+  @Test
+  void searchesByAttribute(@TempDir Path directory) throws IOException {
+    String filter = "carrier = \"Smith and Sons\"";
+    Path file = directory.resolve("carrier.ndjson");
+
+    assertThat(runCommand("key", "list", "script", "--where", filter).expectSuccess().lines())
+        .hasSize(25)
+        .allMatch(key -> key.endsWith("7"));
+    assertThat(api.get("/v1/key-types/script/count?where=carrier%3Dother").text())
+        .isEqualTo("{\"count\":225}");
+    runCommand("export", "script", "--where", filter, "--output", file).expectSuccess();
+    assertThat(Files.readAllLines(file))
+        .hasSize(25)
+        .allMatch(line -> line.contains("\"@carrier\":\"Smith and Sons\""));
+    runCommand("key", "count", "script", "--where", "driver=x")
+        .expectError("no attribute 'driver'; it has [carrier]");
+    assertThat(
+            api.get("/v1/keys/script?where=carrier")
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("filter is invalid at 'carrier'");
   }
 
   private static void assertExport(Path file) throws IOException {

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.server.Conditions;
 import dev.dockslip.server.ScriptedCluster;
+import dev.dockslip.server.Step;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,6 +111,17 @@ class ConsoleTest {
       cluster.nodes.getNode(1).resume();
     }
     browser.waitForText("#health", "Healthy");
+  }
+
+  @Test
+  void keysPageSearchesByAttribute() {
+    cluster.runScript("searched " + MARKUP, Step.Action.SET_CARRIER.with("Smith and Sons"));
+    openPage(cluster.nodes.getNode(1), "#keys?type=script");
+
+    browser.submitText("where", "carrier = \"Smith and Sons\"");
+    browser.waitForText("#keys", "Matching keys: 1", "searched " + MARKUP);
+    browser.submitText("where", "!");
+    browser.waitForText("#keys", "the filter is invalid");
   }
 
   @Test

@@ -33,7 +33,7 @@ public final class RowKeys {
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  static byte[] getGreaterKey(byte[] first, byte[] second) {
+  public static byte[] getGreaterKey(byte[] first, byte[] second) {
     return ORDER.compare(first, second) >= 0 ? first : second;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Submission;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,11 +77,16 @@ final class BroadcastTest extends KeySetScenario {
   @Test
   void pausedKeyGetsTheEventLaterAndADeletedOneNever() {
     startCluster();
-    processEvents(List.of("paused", "deleted"), "create");
+    processEvents(List.of("paused", "deleted", "deleted first"), "create");
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "deleted first"));
+    awaitResult(
+        client.submitEvent(Submission.of(ITEMS, "deleted first", DELETE), "id", Duration.ZERO));
     processEvent("deleted", DELETE);
     awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "paused"));
 
-    assertThat(awaitResult(startBroadcast())).isEqualTo(1);
+    assertThat(awaitResult(startBroadcast())).isEqualTo(2);
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "deleted first"));
 
     assertThat(readCount("paused")).isEqualTo(1);
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "paused"));
