@@ -57,6 +57,8 @@ def consume_updates(base_url, database):
     cursor = call_subscription("claim", stored_cursor)["cursor"]
     with database:
         replace_cursor(database, stored_cursor, cursor)
+    # After a split, the new partition's emits wait for an acknowledgement that a crash can omit.
+    call_subscription("acknowledge", cursor)
     while (page := call_subscription("fetch?wait_ms=500", cursor))["emits"]:
         rows = [(emit["key"], json.dumps(emit["value"])) for emit in page["emits"]]
         with database:

@@ -376,7 +376,7 @@ public final class Admin {
             senders ->
                 readLosses(List.copyOf(senders.keySet()), LossReport.listRecoveryIds(senders))
                     .thenApply(
-                        receivers -> LossReport.create(listPartitions(), senders, receivers)));
+                        receivers -> LossReport.create(router.getPlacement(), senders, receivers)));
   }
 
   /**

@@ -29,6 +29,10 @@ public final class DockslipException extends RuntimeException {
     OUTDATED_CONDITION,
     /** The event that a single event must follow has not been accepted. */
     PREDECESSOR_MISSING,
+    /**
+     * A split has created a partition that the caller of a {@link ManualConsumer} does not read.
+     */
+    UNASSIGNED_PARTITION,
     /** The token is unknown, or lacks the role that the request requires. */
     ACCESS_DENIED,
     /** A node's answer does not match the request. */

@@ -1,8 +1,10 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -35,7 +37,7 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
    * Compares two rounds of responses, by partition. The second is from the first one's partitions.
    */
   static LossReport create(
-      List<Integer> partitions,
+      Placement placement,
       Map<Integer, Response.PartitionLoss> senders,
       Map<Integer, Response.PartitionLoss> receivers) {
     List<PartitionLoss> losses = new ArrayList<>();
@@ -49,12 +51,15 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
                     Instant.ofEpochMilli(loss.startTime()),
                     Instant.ofEpochMilli(loss.endTime()),
                     countLostMessages(partition, loss, senders),
-                    countRepeatableMessages(partition, loss, receivers)));
+                    countRepeatableMessages(placement, partition, loss, receivers)));
           }
         });
     return new LossReport(
         List.copyOf(losses),
-        partitions.stream().filter(partition -> !receivers.containsKey(partition)).toList());
+        placement.partitions().stream()
+            .map(Placement.Partition::id)
+            .filter(partition -> !receivers.containsKey(partition))
+            .toList());
   }
 
   static List<Integer> listRecoveryIds(Map<Integer, Response.PartitionLoss> senders) {
@@ -74,11 +79,12 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
     for (Map.Entry<Integer, Response.PartitionLoss> sender : senders.entrySet()) {
       for (Response.MessageFlow sent : sender.getValue().sent()) {
         if (sent.partition() == partition) {
+          Response.MessageFlow received =
+              findFlow(receiver.received(), sender.getKey(), sent.recoveryId());
+          long gapCount = Math.max(0, sent.acknowledgedSequence() - received.lastSequence());
           count +=
-              Math.max(
-                  0,
-                  sent.acknowledgedSequence()
-                      - findLastSequence(receiver.received(), sender.getKey(), sent.recoveryId()));
+              gapCount
+                  - Math.max(0, Math.min(gapCount, sent.skippedCount() - received.skippedCount()));
         }
       }
     }
@@ -87,35 +93,37 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
 
   /**
    * The outboxes from before a recovery no longer grow, so their receivers can only be ahead by a
-   * loss.
+   * loss. The partitions of one founding range read one outbox, so only the furthest one counts.
    */
   private static long countRepeatableMessages(
+      Placement placement,
       int partition,
       Response.PartitionLoss sender,
       Map<Integer, Response.PartitionLoss> receivers) {
-    long count = 0;
+    Map<List<Integer>, Long> countsByOutbox = new HashMap<>();
     for (Map.Entry<Integer, Response.PartitionLoss> receiver : receivers.entrySet()) {
+      int targetId = placement.getFoundingAncestor(placement.getGroup(receiver.getKey())).id();
       for (Response.MessageFlow received : receiver.getValue().received()) {
         if (received.partition() == partition
             && received.recoveryId() >= sender.firstRecoveryId()
             && received.recoveryId() < sender.recoveryId()) {
-          count +=
-              Math.max(
-                  0,
-                  received.lastSequence()
-                      - findLastSequence(sender.sent(), receiver.getKey(), received.recoveryId()));
+          long sentSequence =
+              findFlow(sender.sent(), targetId, received.recoveryId()).lastSequence();
+          countsByOutbox.merge(
+              List.of(targetId, received.recoveryId()),
+              Math.max(0, received.lastSequence() - sentSequence),
+              Math::max);
         }
       }
     }
-    return count;
+    return countsByOutbox.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private static long findLastSequence(
+  private static Response.MessageFlow findFlow(
       List<Response.MessageFlow> flows, int partition, int recoveryId) {
     return flows.stream()
         .filter(flow -> flow.partition() == partition && flow.recoveryId() == recoveryId)
-        .mapToLong(Response.MessageFlow::lastSequence)
         .findAny()
-        .orElse(0);
+        .orElseGet(() -> new Response.MessageFlow(partition, recoveryId, 0, 0, 0));
   }
 }

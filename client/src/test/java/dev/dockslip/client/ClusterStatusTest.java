@@ -34,7 +34,8 @@ class ClusterStatusTest {
             List.of(new Placement.Partition(0, 0, founders).startMove(List.of(1, 2, 4))),
             new Placement.Partition(Placement.CONTROL_GROUP_ID, 0, founders));
     var group =
-        new Response.GroupStatus(0, 1, 1, false, inSyncReplicas, 0, 0, 0, List.of(), false, false);
+        new Response.GroupStatus(
+            0, 1, 1, false, inSyncReplicas, 0, 0, 0, List.of(), false, false, 0, 0, 0);
     var report = new Response.NodeStatus(members.get(1), 2, 1, 0, List.of(group), List.of());
     return ClusterStatus.create(placement, Map.of(2, report), nodeId -> "")
         .groups()

@@ -101,11 +101,14 @@ final class LocalPartitions {
     }
   }
 
-  /** Returns whether each partition has a leader that serves, unless it is moving. */
+  /** Returns whether each partition has a leader that serves, unless it is moving or pending. */
   boolean areReady() {
     return partitions.entrySet().stream()
         .allMatch(
-            entry -> entry.getValue().isReady() || placement.getGroup(entry.getKey()).isMoving());
+            entry ->
+                entry.getValue().isReady()
+                    || placement.getGroup(entry.getKey()).isMoving()
+                    || placement.getGroup(entry.getKey()).isPending());
   }
 
   List<Response.Leader> listLeaders() {
@@ -129,7 +132,10 @@ final class LocalPartitions {
         load.commitLatencyMicros(),
         load.hotKeys(),
         partition != null && partition.areCallsSuspended(),
-        placement.getGroup(progress.group()).isPending());
+        placement.getGroup(progress.group()).isPending(),
+        load.busyShare(),
+        partition == null ? 0 : partition.getStoredBytes(),
+        partition == null ? 0 : partition.getDivisibleBytes());
   }
 
   void close() {

@@ -315,13 +315,13 @@ public final class Node {
     }
 
     @Override
-    public long findChangeTime(byte[] command) {
-      return EntryChanges.findChangeTime(command);
+    public long findChangeTime(byte[] command, boolean isChild) {
+      return EntryChanges.findChangeTime(command, isChild);
     }
 
     @Override
-    public long readTime(RowReader rows) {
-      return PartitionHeader.load(rows).time;
+    public long readTime(RowReader rows, boolean isChild) {
+      return PartitionHeader.load(rows).getStateTime(isChild);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
@@ -57,6 +58,7 @@ public final class ArchiveVerifier {
     verifier.runCheck(
         () -> {
           RestorePlan plan = RestorePlanner.previewPlan(archive, RestoreTarget.LATEST);
+          verifier.verifyChildren(plan);
           plan.verifyObjects(archive, partitionExecutor, readExecutor);
           verifier.restorableUntil = plan.getCompleteTime();
         });
@@ -69,6 +71,25 @@ public final class ArchiveVerifier {
     runCheck(() -> objectCount += archive.readReceipts(timelineId).size());
     for (ArchiveStream stream : archive.listStreams(timelineId)) {
       runCheck(() -> verifyStream(stream));
+    }
+  }
+
+  /** A restore does not fail for a child without a backup, but goes back before its split. */
+  private void verifyChildren(RestorePlan plan) throws IOException {
+    long timelineId = plan.source().id();
+    for (PartitionPlan parent : plan.partitions()) {
+      ArchiveStream stream = archive.getStream(timelineId, parent.partition(), parent.recoveryId());
+      for (int childId :
+          stream.readLastSegment().computeEndPoint().summary().getChildren().keySet()) {
+        if (archive.findLastStream(timelineId, childId) == null) {
+          problems.add(
+              ArchiveException.forObject(
+                      archive.getPartitionDirectory(timelineId, childId) + "*",
+                      "is missing: partition %d has no backup, so a restore ends before its split from partition %d"
+                          .formatted(childId, parent.partition()))
+                  .getMessage());
+        }
+      }
     }
   }
 

@@ -14,15 +14,13 @@ import java.util.List;
  *     that nodes which are added together are planned together
  * @param maxFormatVersion the newest format that the node reports and accepts; tests model other
  *     releases with it
- * @param allowsSplits false in servers, until the open cases of journal/partition-split.md are
- *     closed
  */
 public record ClusterSettings(
     List<String> seeds,
     Duration deadNodeTimeout,
     Duration rebalanceDelay,
     int maxFormatVersion,
-    boolean allowsSplits) {
+    SplitSettings splits) {
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(List.of(), Duration.ofMinutes(2), Duration.ofSeconds(15));
 
@@ -32,6 +30,10 @@ public record ClusterSettings(
   }
 
   public ClusterSettings(List<String> seeds, Duration deadNodeTimeout, Duration rebalanceDelay) {
-    this(seeds, deadNodeTimeout, rebalanceDelay, FormatVersions.MAX, /* allowsSplits= */ true);
+    this(seeds, deadNodeTimeout, rebalanceDelay, FormatVersions.MAX, SplitSettings.DEFAULT);
+  }
+
+  public ClusterSettings withSplits(SplitSettings newSplits) {
+    return new ClusterSettings(seeds, deadNodeTimeout, rebalanceDelay, maxFormatVersion, newSplits);
   }
 }

@@ -124,11 +124,7 @@ final class ControlStateMachine implements ReplicaListener {
       return false;
     }
     long firstHash = request.firstHash();
-    if (!settings.allowsSplits()) {
-      responder.accept(
-          new Response.Failure(
-              ErrorCode.INVALID_REQUEST, "this release does not split partitions"));
-    } else if (firstHash < 0) {
+    if (firstHash < 0) {
       responder.accept(
           new Response.Failure(
               ErrorCode.INVALID_REQUEST, "firstHash " + firstHash + " is negative"));

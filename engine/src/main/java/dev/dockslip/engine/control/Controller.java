@@ -43,6 +43,7 @@ final class Controller {
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final MoveScheduler moves;
+  private final SplitPolicy splitPolicy;
   private final Map<Integer, Response.DiskUsage> diskUsages = new HashMap<>();
   private final AddressChanges addressChanges = new AddressChanges();
 
@@ -66,6 +67,7 @@ final class Controller {
     this.settings = settings;
     initialVersion = placement.version();
     lastPlacement = placement;
+    splitPolicy = new SplitPolicy(settings.splits(), reports);
     moves =
         new MoveScheduler(
             reports, placement.version(), settings.rebalanceDelay().toNanos() * 2 / 3);
@@ -109,10 +111,13 @@ final class Controller {
     return draft.createPlacement();
   }
 
-  /** See {@link SplitPlanner#startSplit}. */
+  /** Returns the placement with an operator's split. See {@link SplitPlanner#startSplit}. */
   Placement startSplit(Placement placement, long firstHash) {
     long minTimeNanos = nowNanos - MAX_REPORT_AGE_INTERVALS * getReportIntervalNanos(placement);
-    return SplitPlanner.startSplit(placement, firstHash, reports, minTimeNanos);
+    PlacementDraft draft = new PlacementDraft(placement);
+    var split = new SplitPolicy.Split(firstHash, "an operator has requested it");
+    SplitPlanner.startSplit(placement, draft, split, reports, minTimeNanos);
+    return draft.createPlacement();
   }
 
   /** Returns a version after which no command has set the state of {@code nodeId}. */
@@ -177,6 +182,9 @@ final class Controller {
     }
     if (!draft.hasChanges()) {
       SplitPlanner.finishSplits(placement, draft, reports, minTimeNanos);
+    }
+    if (!draft.hasChanges() && isBalancePlanned && placement.members().equals(plannedMembers)) {
+      startAutomaticSplit(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       var avoidedNodes =
@@ -259,6 +267,15 @@ final class Controller {
     }
   }
 
+  private void startAutomaticSplit(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    SplitPolicy.Split split =
+        splitPolicy.findSplit(
+            placement, moves.findMovingNodeIds(placement), nowNanos, minTimeNanos);
+    if (split != null) {
+      SplitPlanner.startSplit(placement, draft, split, reports, minTimeNanos);
+    }
+  }
+
   private void updatePlan(Placement placement, AvoidedNodes avoidedNodes) {
     boolean hasMembershipChanged = !placement.members().equals(plannedMembers);
     if (hasMembershipChanged) {
@@ -266,8 +283,12 @@ final class Controller {
       membersChangeNanos = nowNanos;
     }
     boolean isBalanceDue = nowNanos - membersChangeNanos >= settings.rebalanceDelay().toNanos();
+    // Halfway through a series of splits, the replica counts are uneven without a need for moves.
+    boolean haveSplitsEnded =
+        placement.partitions().size() != plannedPartitionCount
+            && placement.partitions().stream().noneMatch(Placement.Partition::isPending);
     if (hasMembershipChanged
-        || placement.partitions().size() != plannedPartitionCount
+        || haveSplitsEnded
         || isBalanceDue != isBalancePlanned
         || nowNanos >= planExpiryNanos
         || !avoidedNodes.equals(plannedAvoidedNodes)) {

@@ -15,16 +15,20 @@ final class SplitPlanner {
   private SplitPlanner() {}
 
   /**
-   * Returns the placement with a pending child from {@code firstHash} on. Its founders are the
-   * parent's replicas, so the planner moves it like any other partition.
+   * Adds a pending child from {@code firstHash} on to {@code draft}. Its founders are the parent's
+   * replicas, so the planner moves it like any other partition.
    *
    * @throws IllegalStateException if that partition cannot be split now
    */
-  static Placement startSplit(
-      Placement placement, long firstHash, ReportTable reports, long minTimeNanos) {
+  static void startSplit(
+      Placement placement,
+      PlacementDraft draft,
+      SplitPolicy.Split split,
+      ReportTable reports,
+      long minTimeNanos) {
+    long firstHash = split.firstHash();
     Placement.Partition parent = placement.findPartitionByHash(firstHash);
-    String refusal =
-        findRefusal(placement, parent, reports.findGroupReport(parent.id(), minTimeNanos));
+    String refusal = findRefusal(placement, parent, reports, minTimeNanos);
     if (refusal != null) {
       throw new IllegalStateException("cannot split partition " + parent.id() + ": " + refusal);
     }
@@ -40,14 +44,16 @@ final class SplitPlanner {
         Collections.min(
             parent.replicas(),
             Comparator.comparingInt(nodeId -> Collections.frequency(leaderIds, nodeId)));
-    LOGGER.info("Splitting partition {} from partition {}", childId, parent.id());
-    PlacementDraft draft = new PlacementDraft(placement);
+    LOGGER.info(
+        "Splitting partition {} from partition {}, because {}",
+        childId,
+        parent.id(),
+        split.reason());
     draft.addPartition(
         new Placement.Partition(childId, firstHash, parent.replicas())
             .withPreferredLeader(leaderId)
             .withRecovery(recoveryId)
             .withOrigin(new Placement.Origin(parent.id(), recoveryId, /* pending= */ true)));
-    return draft.createPlacement();
   }
 
   /** Ends the pending state of each child whose leader has reported that. */
@@ -63,8 +69,9 @@ final class SplitPlanner {
     }
   }
 
-  private static @Nullable String findRefusal(
-      Placement placement, Placement.Partition parent, ReportTable.@Nullable GroupReport report) {
+  /** Returns why {@code parent} cannot be split now, or null if it can. */
+  static @Nullable String findRefusal(
+      Placement placement, Placement.Partition parent, ReportTable reports, long minTimeNanos) {
     if (placement.partitions().size() >= Placement.MAX_PARTITION_COUNT
         || placement.findPartitionById(Placement.CONTROL_GROUP_ID - 1) != null) {
       return "the cluster has reached the limit of "
@@ -77,6 +84,7 @@ final class SplitPlanner {
     if (parent.isMoving()) {
       return "it is moving to nodes " + parent.getTarget();
     }
+    ReportTable.GroupReport report = reports.findGroupReport(parent.id(), minTimeNanos);
     if (report == null) {
       return "no leader of it has reported";
     }

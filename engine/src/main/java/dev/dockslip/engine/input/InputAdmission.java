@@ -147,8 +147,13 @@ public final class InputAdmission {
       producers.reportDuplicate(producer, keyId, input, isQuery);
       return null;
     }
+    boolean isMessage = head.caller().session().isPeer();
+    boolean isSkipped = isMessage && !context.ownsKey(input.key());
+    if (isMessage) {
+      producer.skippedCount += input.position() - producer.lastPosition - (isSkipped ? 0 : 1);
+    }
     producers.consumePosition(producer, input);
-    if (head.caller().session().isPeer() && !context.ownsKey(input.key())) {
+    if (isSkipped) {
       // The answer makes the outbox send this message to the child that has its key.
       return null;
     }
@@ -272,7 +277,8 @@ public final class InputAdmission {
     context.respondAfterCommit(
         head.caller(),
         head.caller().session().isPeer()
-            ? new Response.MessagesAccepted(producer.lastPosition, context.getLastChildId())
+            ? new Response.MessagesAccepted(
+                producer.lastPosition, context.getLastChildId(), producer.skippedCount)
             : response);
     producer = null;
     inputs = List.of();

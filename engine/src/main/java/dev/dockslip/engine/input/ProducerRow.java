@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +60,9 @@ public final class ProducerRow {
   long lastPosition;
 
   long settledPosition;
+
+  /** For an outbox, the positions up to {@link #lastPosition} that were for other partitions. */
+  long skippedCount;
 
   /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
   long lastResultPosition;
@@ -146,6 +151,7 @@ public final class ProducerRow {
       if (rowVersion >= 1) {
         comparesJson = reader.readBoolean();
         checksumRanges = reader.readBoolean() ? new ChecksumRanges(reader) : null;
+        skippedCount = isOutbox(id) && reader.hasRemaining() ? reader.readVarint() : 0;
       }
     }
   }
@@ -170,14 +176,20 @@ public final class ProducerRow {
     return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
   }
 
-  /** Returns the last position that {@code rows} have accepted from an outbox, or 0. */
-  public static long readOutboxPosition(RowReader rows, long outboxId) {
+  /** Returns what {@code rows} have accepted from an outbox, or null if nothing. */
+  public static Response.@Nullable MessageFlow readOutboxFlow(
+      RowReader rows, int sourceId, int recoveryId) {
+    long outboxId = Outbox.createId(sourceId, recoveryId);
     String id = OUTBOX_PREFIX + outboxId;
     byte[] value = rows.get(Table.PRODUCER.startKey().writeString(id).toByteArray());
-    return value == null ? 0 : decodeLastPosition(id, value);
+    ProducerRow row = new ProducerRow(id, value, /* maxDetailBytes= */ 0);
+    return row.lastPosition == 0
+        ? null
+        : new Response.MessageFlow(
+            sourceId, recoveryId, row.lastPosition, row.lastPosition, row.skippedCount);
   }
 
-  /** Returns {@link #readOutboxPosition} for every outbox, by its id. */
+  /** Returns the last position that {@code rows} have accepted from each outbox, by its id. */
   public static SortedMap<Long, Long> readOutboxPositions(RowReader rows) {
     SortedMap<Long, Long> positions = new TreeMap<>();
     // A row key starts with the length of the id, so each length has a prefix of its own.
@@ -337,6 +349,9 @@ public final class ProducerRow {
     writer.writeBoolean(comparesJson).writeBoolean(checksumRanges != null);
     if (checksumRanges != null) {
       checksumRanges.writeTo(writer);
+    }
+    if (skippedCount != 0) {
+      writer.writeVarint(skippedCount);
     }
     return writer.toByteArray();
   }

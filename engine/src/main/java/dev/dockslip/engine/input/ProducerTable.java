@@ -195,12 +195,15 @@ public final class ProducerTable implements InputOutcomes {
                   producer.lastPosition));
     }
     if (batch.previousPosition() > producer.lastPosition) {
+      long gapCount = batch.previousPosition() - producer.lastPosition;
+      long skippedCount = Math.clamp(batch.skippedCount() - producer.skippedCount, 0, gapCount);
+      producer.skippedCount += skippedCount;
       LOGGER.warn(
           "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
           context.partition(),
-          batch.previousPosition() - producer.lastPosition,
+          gapCount - skippedCount,
           Outbox.getPartition(Long.parseLong(batch.producer())));
-      RecoveryLoss.addLostMessages(journal, batch.previousPosition() - producer.lastPosition);
+      RecoveryLoss.addLostMessages(journal, gapCount - skippedCount);
       // Until the positions agree again, a restore finds no consistent cut.
       producer.lastPosition = batch.previousPosition();
     }

@@ -19,14 +19,14 @@ public final class EntryChanges {
    * Returns the time in the header that {@code command} writes, or -1 if it changes no other row
    * that a recovery needs.
    */
-  public static long findChangeTime(byte[] command) {
+  public static long findChangeTime(byte[] command, boolean isChild) {
     long time = 0;
     boolean hasChange = false;
     for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
       if (cursor.isWrite()
           && cursor.hasKeyPrefix(HEADER_KEY)
           && cursor.copyKey().length == HEADER_KEY.length) {
-        time = PartitionHeader.decode(cursor.copyValue()).time;
+        time = PartitionHeader.decode(cursor.copyValue()).getStateTime(isChild);
       } else if (!hasChange) {
         hasChange = DISPENSABLE_PREFIXES.stream().noneMatch(cursor::hasKeyPrefix);
       }

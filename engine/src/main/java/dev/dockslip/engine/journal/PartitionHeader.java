@@ -145,6 +145,11 @@ public final class PartitionHeader {
     return recoveryId * IDS_PER_SECOND;
   }
 
+  /** Returns {@link #time}, or 0 for the child of a split that does not have its keys yet. */
+  public long getStateTime(boolean isChild) {
+    return isChild && recordIndexOffset == 0 ? 0 : time;
+  }
+
   public long getInvocationCount() {
     return lastInvocationId - skippedInvocationIdCount;
   }

@@ -133,7 +133,8 @@ public final class Outbox {
                     receiverId,
                     (int) getRecoveryId(id),
                     stream.getLastSequence(),
-                    getAcknowledgedSequence(receiverId)))
+                    getAcknowledgedSequence(receiverId),
+                    getSkippedCount(receiverId)))
         .toList();
   }
 
@@ -163,7 +164,11 @@ public final class Outbox {
       long sequence = Math.min(accepted.position(), stream.getCommittedSequence());
       boolean hasAdvanced = sequence > getAcknowledgedSequence(receiverId);
       if (hasAdvanced) {
-        stream.advanceCursor(getSubscriber(receiverId), sequence);
+        // A receiver that is ahead has counted messages which a recovery has lost here.
+        long skippedCount =
+            sequence == accepted.position() ? accepted.skippedCount() : getSkippedCount(receiverId);
+        stream.advanceCursor(
+            getSubscriber(receiverId), new EmitStream.Cursor(skippedCount, sequence));
         senders.removeMessagesUpTo(getAcknowledgedSequence());
       }
       receiver.onAccepted(nodeId, hasAdvanced);
@@ -181,7 +186,7 @@ public final class Outbox {
   }
 
   long getAcknowledgedSequence(int receiverId) {
-    return requireNonNull(stream.getCursors().get(getSubscriber(receiverId))).sequence();
+    return getCursor(receiverId).sequence();
   }
 
   /** Returns whether earlier messages must be delivered first, or a recovery has suspended all. */
@@ -239,7 +244,8 @@ public final class Outbox {
             inputs,
             /* instanceId= */ 0,
             PositionToken.NONE,
-            lastLegacyPosition));
+            lastLegacyPosition,
+            getSkippedCount(receiver.id())));
   }
 
   /**
@@ -270,7 +276,7 @@ public final class Outbox {
     }
     for (Placement.Partition child : placement.listChildren(parentId)) {
       if (child.id() <= lastChildId && !receivers.containsKey(child.id())) {
-        stream.addCursor(getSubscriber(child.id()), getAcknowledgedSequence(parentId));
+        stream.addCursor(getSubscriber(child.id()), getCursor(parentId));
         addReceiver(child.id());
       }
     }
@@ -279,6 +285,15 @@ public final class Outbox {
 
   private void addReceiver(int receiverId) {
     receivers.put(receiverId, new OutboxReceiver(context, this, receiverId));
+  }
+
+  /** Nobody claims an outbox, so a cursor's epoch stores the receiver's last skipped count. */
+  private long getSkippedCount(int receiverId) {
+    return getCursor(receiverId).epoch();
+  }
+
+  private EmitStream.Cursor getCursor(int receiverId) {
+    return requireNonNull(stream.getCursors().get(getSubscriber(receiverId)));
   }
 
   private String getSubscriber(int receiverId) {

@@ -213,16 +213,20 @@ public final class EmitStream {
   }
 
   /** Adds a subscriber without a claim, after a {@code sequence} that is kept. */
-  public void addCursor(String subscriber, long sequence) {
-    cursors.put(subscriber, new Cursor(0, sequence));
+  public void addCursor(String subscriber, Cursor cursor) {
+    cursors.put(subscriber, cursor);
     journal.reserveBytes(ROW_OVERHEAD_BYTES);
     markChanged();
   }
 
   public void advanceCursor(String subscriber, long sequence) {
-    Cursor cursor = requireNonNull(cursors.get(subscriber));
-    if (sequence > cursor.sequence()) {
-      cursors.put(subscriber, new Cursor(cursor.epoch(), sequence));
+    advanceCursor(
+        subscriber, new Cursor(requireNonNull(cursors.get(subscriber)).epoch(), sequence));
+  }
+
+  public void advanceCursor(String subscriber, Cursor next) {
+    if (next.sequence() > requireNonNull(cursors.get(subscriber)).sequence()) {
+      cursors.put(subscriber, next);
       markChanged();
       listener.onCursorReleased(this);
     }

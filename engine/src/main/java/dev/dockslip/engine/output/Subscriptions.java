@@ -68,6 +68,7 @@ public final class Subscriptions {
     EmitStream output = streams.getOutput(request.output());
     if (!output.getCursors().containsKey(request.subscription())) {
       checkSubscriptionLimits(request.output());
+      context.host().onSubscriptionCreated(request.output(), request.subscription());
     }
     endWaitingFetch(request);
     EmitStream.Cursor cursor = output.claimCursor(request.subscription());

@@ -245,6 +245,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+  public void onSubscriptionCreated(String stream, String subscriber) {
+    splits.revokeRelease(stream, subscriber);
+  }
+
+  @Override
   public void setCallsSuspended(boolean areSuspended) {
     partition.areCallsSuspended = areSuspended;
   }

@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Counts a partition's handler runs, and estimates its hottest keys from one run in about 32. Keys
- * are counted by the Misra-Gries algorithm, in bounded space. It also averages the commit latency.
+ * are counted by the Misra-Gries algorithm, in bounded space. It also averages the commit latency,
+ * and samples whether a worker thread runs the partition.
  */
 public final class LoadSampler {
   private static final int MEAN_STRIDE = 32;
@@ -29,8 +30,11 @@ public final class LoadSampler {
 
   /** The load during the last complete window. */
   public record Load(
-      double runsPerSecond, long commitLatencyMicros, List<Response.HotKey> hotKeys) {
-    public static final Load NONE = new Load(0, 0, List.of());
+      double runsPerSecond,
+      long commitLatencyMicros,
+      List<Response.HotKey> hotKeys,
+      double busyShare) {
+    public static final Load NONE = new Load(0, 0, List.of(), 0);
   }
 
   /** Varies the stride, so that a periodic order of keys does not bias the sample. */
@@ -42,6 +46,8 @@ public final class LoadSampler {
   private long windowStartRunCount;
   private long commitCount;
   private long totalCommitNanos;
+  private int tickCount;
+  private int busyTickCount;
   private long windowStartNanos;
   private Load load = Load.NONE;
 
@@ -63,7 +69,9 @@ public final class LoadSampler {
   }
 
   /** Ends the window if that is due. Called on the event loop. */
-  void tick(long nowNanos) {
+  void tick(long nowNanos, boolean isBusy) {
+    tickCount++;
+    busyTickCount += isBusy ? 1 : 0;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow((nowNanos - windowStartNanos) / 1e9);
       windowStartNanos = nowNanos;
@@ -102,7 +110,14 @@ public final class LoadSampler {
         commitCount == 0 || runCount < MIN_LATENCY_RUN_COUNT
             ? 0
             : TimeUnit.NANOSECONDS.toMicros(totalCommitNanos / commitCount);
-    load = new Load((double) runCount / seconds, commitLatencyMicros, hotKeys);
+    load =
+        new Load(
+            (double) runCount / seconds,
+            commitLatencyMicros,
+            hotKeys,
+            (double) busyTickCount / tickCount);
+    tickCount = 0;
+    busyTickCount = 0;
     commitCount = 0;
     totalCommitNanos = 0;
     windowStartRunCount += runCount;

@@ -10,6 +10,7 @@ import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.split.Ancestry;
+import dev.dockslip.engine.split.SplitHost;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -72,6 +73,12 @@ public final class Partition implements ReplicaListener {
 
   /** As of the last tick in which this replica led the child of a split. */
   volatile long indexOnAllVoters;
+
+  /** See {@link SplitHost#setCleanupIndex}. Unknown until this replica has led. */
+  volatile long cleanupIndex = Long.MAX_VALUE;
+
+  /** Set by the leader. */
+  volatile long indivisibleBytes;
 
   private final int id;
   private final Replica replica;
@@ -178,7 +185,7 @@ public final class Partition implements ReplicaListener {
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
     this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
-    loadSampler.tick(nowNanos);
+    loadSampler.tick(nowNanos, engine.isInRound());
     requestMemory.setUsedBytes(engine.getQueuedBytes());
     detectPause(nowNanos);
     lastActiveNanos = nowNanos;
@@ -241,6 +248,18 @@ public final class Partition implements ReplicaListener {
 
   public LoadSampler.Load getLoad() {
     return loadSampler.getLoad();
+  }
+
+  /** See {@link PartitionStore#estimateStoredBytes}. */
+  public long getStoredBytes() {
+    return store == null ? 0 : store.estimateStoredBytes();
+  }
+
+  /** See {@link Response.GroupStatus#divisibleBytes}. */
+  public long getDivisibleBytes() {
+    return store == null || store.getCheckpoint().index() < cleanupIndex
+        ? 0
+        : Math.max(0, getStoredBytes() - indivisibleBytes);
   }
 
   public boolean areCallsSuspended() {

@@ -67,7 +67,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private long handledNanos;
 
   private long maxDirtyBytes;
-  private boolean isInRound;
+  private volatile boolean isInRound;
   private @Nullable Execution inlineRun;
   private boolean isClosed;
 
@@ -122,6 +122,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   synchronized long getIdleNanos() {
     return leadership == null ? Long.MAX_VALUE : leadership.getLeader().getIdleNanos();
+  }
+
+  /** Thread-safe. */
+  boolean isInRound() {
+    return isInRound;
   }
 
   long getQueuedBytes() {
@@ -407,6 +412,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     if (role == null) {
       return false;
     }
+    partition.indivisibleBytes = role.getSplits().estimateIndivisibleBytes();
     if (role.getJournal().hasOpenEntry()) {
       role.proposeEntry();
     }

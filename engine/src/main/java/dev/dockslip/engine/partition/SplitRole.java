@@ -132,6 +132,14 @@ final class SplitRole implements SplitHost {
   }
 
   @Override
+  public void setCleanupIndex(long index) {
+    partition.cleanupIndex = index;
+    if (index != Long.MAX_VALUE) {
+      engine.requestCheckpoint(index);
+    }
+  }
+
+  @Override
   public void sendMessage(int nodeId, SplitMessage message) {
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, message));
     engine.runOnLoop(() -> services.peerSender().accept(nodeId, frame));

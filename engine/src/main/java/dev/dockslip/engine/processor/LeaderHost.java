@@ -80,6 +80,9 @@ public interface LeaderHost extends CallOwner {
     return false;
   }
 
+  /** Makes {@link #isStreamHeld} forget an earlier subscriber with the name of a new one. */
+  default void onSubscriptionCreated(String stream, String subscriber) {}
+
   long getNanoTime();
 
   /**

@@ -93,10 +93,9 @@ public record RecoveryLoss(
       recoveryIds.add(0);
       source.recoveries().forEach(recovery -> recoveryIds.add(recovery.id()));
       for (int recoveryId : recoveryIds) {
-        long position =
-            ProducerRow.readOutboxPosition(journal, Outbox.createId(source.id(), recoveryId));
-        if (position > 0) {
-          received.add(new Response.MessageFlow(source.id(), recoveryId, position, position));
+        Response.MessageFlow flow = ProducerRow.readOutboxFlow(journal, source.id(), recoveryId);
+        if (flow != null) {
+          received.add(flow);
         }
       }
     }

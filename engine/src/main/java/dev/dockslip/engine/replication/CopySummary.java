@@ -17,7 +17,8 @@ import java.util.List;
  * @param lastCommitted the last entry that a leader can no longer replace
  * @param lastChange the last entry that changed a row other than the header, or a later one if that
  *     is not retained. Elections write entries too, which must not make a copy the newer one
- * @param lastChangeTime the partition's time at that entry, in epoch milliseconds, or 0
+ * @param lastChangeTime the partition's time at that entry, in epoch milliseconds. 0 if the copy is
+ *     empty, or of a split's child that is not active
  * @param isComplete whether the rows reach the start of the log
  */
 record CopySummary(
@@ -40,6 +41,8 @@ record CopySummary(
     Checkpoint stored = store.getCheckpoint();
     EntryId checkpoint = new EntryId(stored.index(), stored.term());
     boolean isControlGroup = group == Placement.CONTROL_GROUP_ID;
+    Placement.Partition partition = host.placement.findPartitionById(group);
+    boolean isChild = partition != null && partition.origin() != null;
     boolean isComplete = checkpoint.index() >= log.getBaseIndex();
     if (isComplete
         && (checkpoint.index() > log.getLastIndex()
@@ -51,7 +54,7 @@ record CopySummary(
               checkpoint,
               checkpoint,
               checkpoint,
-              host.listener.readTime(store),
+              host.listener.readTime(store, isChild),
               true,
               checkpoint.index());
     }
@@ -73,7 +76,9 @@ record CopySummary(
           break;
         }
         long time =
-            entry.type() == Entry.Type.COMMAND ? host.listener.findChangeTime(entry.payload()) : -1;
+            entry.type() == Entry.Type.COMMAND
+                ? host.listener.findChangeTime(entry.payload(), isChild)
+                : -1;
         if (time >= 0) {
           return new CopySummary(
               lastEntry,
@@ -91,7 +96,7 @@ record CopySummary(
         lastEntry,
         lastCommitted,
         getEntryId(log, index),
-        host.listener.readTime(store),
+        host.listener.readTime(store, isChild),
         isComplete,
         checkpoint.index());
   }

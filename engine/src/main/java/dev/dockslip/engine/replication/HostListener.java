@@ -27,12 +27,12 @@ public interface HostListener {
    * Returns the time of a partition's {@code command} in epoch milliseconds, or -1 if losing it
    * loses nothing.
    */
-  default long findChangeTime(byte[] command) {
+  default long findChangeTime(byte[] command, boolean isChild) {
     return 0;
   }
 
   /** Returns the time of the last command that a partition's {@code rows} reflect, or 0. */
-  default long readTime(RowReader rows) {
+  default long readTime(RowReader rows, boolean isChild) {
     return 0;
   }
 }

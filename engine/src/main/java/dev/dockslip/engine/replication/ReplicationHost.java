@@ -295,16 +295,18 @@ public final class ReplicationHost {
 
   /**
    * Returns whether every local replica votes, has replayed its log and keeps up with its leader,
-   * unless a move adds or removes it.
+   * unless a move adds or removes it, or it belongs to the pending child of a split.
    */
   public boolean isCaughtUp() {
     return host.placement.version() > 0
-        && localReplicas.listRecoveringGroups(/* includesJoining= */ false).isEmpty()
+        && localReplicas.listRecoveringGroups(/* includesJoining= */ false).stream()
+            .allMatch(id -> host.placement.getGroup(id).isPending())
         && host.replicas.entrySet().stream()
             .allMatch(
                 entry ->
                     (entry.getValue().hasReplayedLog() && entry.getValue().isCaughtUp())
                         || entry.getKey() == Placement.CONTROL_GROUP_ID
+                        || host.placement.getGroup(entry.getKey()).isPending()
                         || host.placement.getGroup(entry.getKey()).joining().contains(host.nodeId)
                         || host.placement.getGroup(entry.getKey()).leaving().contains(host.nodeId));
   }

@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  *
  * @param ancestors the founding partition first, and the parent last
  * @param recoveryId that of the parent's term at the cutover. The rows may not reflect it yet
+ * @param sharedBytes see {@link Cutover}
  */
-public record Ancestry(List<Ancestor> ancestors, int recoveryId) {
-  public static final Ancestry NONE = new Ancestry(List.of(), 0);
+public record Ancestry(List<Ancestor> ancestors, int recoveryId, long sharedBytes) {
+  public static final Ancestry NONE = new Ancestry(List.of(), 0, 0);
 
   static final byte[] ROW_KEY = Table.SPLIT_ANCESTRY.getPrefix();
 
@@ -30,7 +31,8 @@ public record Ancestry(List<Ancestor> ancestors, int recoveryId) {
     ByteReader reader = new ByteReader(value);
     return new Ancestry(
         reader.readList(source -> new Ancestor(source.readVarintAsInt(), source.readVarint())),
-        reader.readVarintAsInt());
+        reader.readVarintAsInt(),
+        reader.readVarint());
   }
 
   /** Returns the ancestor whose log has {@code recordIndex}, which is below the child's offset. */
@@ -41,9 +43,11 @@ public record Ancestry(List<Ancestor> ancestors, int recoveryId) {
         .orElse(ancestors.getFirst());
   }
 
-  Ancestry createForChild(Ancestor parent, int parentRecoveryId) {
+  Ancestry createForChild(Ancestor parent, int parentRecoveryId, long childSharedBytes) {
     return new Ancestry(
-        Stream.concat(ancestors.stream(), Stream.of(parent)).toList(), parentRecoveryId);
+        Stream.concat(ancestors.stream(), Stream.of(parent)).toList(),
+        parentRecoveryId,
+        childSharedBytes);
   }
 
   byte[] encode() {
@@ -55,6 +59,7 @@ public record Ancestry(List<Ancestor> ancestors, int recoveryId) {
                     .writeVarint(ancestor.partitionId())
                     .writeVarint(ancestor.recordIndexOffset()))
         .writeVarint(recoveryId)
+        .writeVarint(sharedBytes)
         .toByteArray();
   }
 }

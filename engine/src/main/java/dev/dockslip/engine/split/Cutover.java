@@ -15,7 +15,9 @@ import java.util.TreeMap;
  *
  * @param requiredProgress what the child had on all its voters when this row was last written.
  *     Until it is active, the parent keeps the last batch
- * @param isCleanedUp whether the parent has deleted the rows of the range
+ * @param cleanupIndex about the log index at which the parent has deleted the last rows of the
+ *     range, or 0 until then
+ * @param sharedBytes the size of the rows that both parent and child have kept
  * @param streamEnds the last sequence of each stream that kept emits or messages at the cutover
  * @param receivedSequences the positions of the outboxes, which the child inherits. A restore needs
  *     them only until the child is active
@@ -24,7 +26,8 @@ public record Cutover(
     int childId,
     long firstHash,
     ImportProgress requiredProgress,
-    boolean isCleanedUp,
+    long cleanupIndex,
+    long sharedBytes,
     SortedMap<String, Long> streamEnds,
     SortedMap<Long, Long> receivedSequences) {
 
@@ -43,7 +46,8 @@ public record Cutover(
             Table.readFields(rowKey).readInt(),
             reader.readLong(),
             ImportProgress.readFrom(reader),
-            reader.readBoolean(),
+            reader.readVarint(),
+            reader.readVarint(),
             new TreeMap<>(),
             new TreeMap<>());
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
@@ -61,22 +65,30 @@ public record Cutover(
 
   Cutover markActive() {
     return new Cutover(
-        childId, firstHash, ImportProgress.ACTIVE, isCleanedUp, streamEnds, new TreeMap<>());
-  }
-
-  Cutover markCleanedUp() {
-    return new Cutover(
         childId,
         firstHash,
-        requiredProgress,
-        /* isCleanedUp= */ true,
+        ImportProgress.ACTIVE,
+        cleanupIndex,
+        sharedBytes,
         streamEnds,
-        receivedSequences);
+        new TreeMap<>());
+  }
+
+  boolean isCleanedUp() {
+    return cleanupIndex != 0;
+  }
+
+  Cutover markCleanedUp(long index) {
+    return new Cutover(
+        childId, firstHash, requiredProgress, index, sharedBytes, streamEnds, receivedSequences);
   }
 
   void save(Journal journal) {
     ByteWriter value =
-        requiredProgress.writeTo(new ByteWriter().writeLong(firstHash)).writeBoolean(isCleanedUp);
+        requiredProgress
+            .writeTo(new ByteWriter().writeLong(firstHash))
+            .writeVarint(cleanupIndex)
+            .writeVarint(sharedBytes);
     value.writeVarint(receivedSequences.size());
     receivedSequences.forEach((id, sequence) -> value.writeVarint(id).writeVarint(sequence));
     streamEnds.forEach((name, sequence) -> value.writeString(name).writeVarint(sequence));

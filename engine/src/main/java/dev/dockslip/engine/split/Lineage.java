@@ -70,6 +70,11 @@ public record Lineage(
         .toList();
   }
 
+  /** See {@link Cutover}, for the last split in which this partition had a part. */
+  long getSharedBytes() {
+    return cutovers.isEmpty() ? ancestry.sharedBytes() : cutovers.getLast().sharedBytes();
+  }
+
   /** Returns a hash above which the partition has given all keys to its children. */
   long getLastOwnHash() {
     return cutovers.isEmpty() ? Long.MAX_VALUE : cutovers.getLast().firstHash() - 1;

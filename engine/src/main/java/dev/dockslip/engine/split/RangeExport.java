@@ -127,7 +127,13 @@ final class RangeExport {
       return false;
     }
     boolean areCallsDrained = current.isScanDone() && pollDrain();
-    if (!sender.isIdle()) {
+    // A batch in flight at the end of the drain would delay the cutover, and so the waiting calls.
+    boolean savesChangesForLastBatch =
+        isDraining
+            && !areCallsDrained
+            && !isChildBehind
+            && current.countChangedRows() < host.getLimits().pageRowCount();
+    if (!sender.isIdle() || savesChangesForLastBatch) {
       return false;
     }
     readChanges(current);
@@ -145,6 +151,11 @@ final class RangeExport {
   /** Returns what the child has acknowledged. */
   ImportProgress getProgress() {
     return new ImportProgress(attempt, batchCount, /* isActive= */ false);
+  }
+
+  /** See {@link RangeReader#getSharedBytes}. */
+  long getSharedBytes() {
+    return reader == null ? 0 : reader.getSharedBytes();
   }
 
   /** Returns the last batch, which ends with {@code childRows}. The leader has stopped serving. */

@@ -5,12 +5,16 @@ import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +23,17 @@ import org.slf4j.LoggerFactory;
 final class RangeImport {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeImport.class);
 
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final SplitHost host;
   private final Journal journal;
   private final RowCache rows;
   private final int parentId;
+
+  /** Whether a recovery may have lost batches that the parent cannot send again. */
+  private final boolean isRecovered;
+
+  private long nextQueryNanos;
   private ImportProgress progress;
   private ImportProgress committedProgress;
 
@@ -37,11 +48,13 @@ final class RangeImport {
 
   private boolean hasAnswered;
 
-  RangeImport(SplitHost host, Journal journal, RowCache rows, int parentId) {
+  RangeImport(SplitHost host, Journal journal, RowCache rows, Placement.Origin origin) {
     this.host = host;
     this.journal = journal;
     this.rows = rows;
-    this.parentId = parentId;
+    parentId = origin.parentId();
+    isRecovered = Terms.getRecoveryId(host.getTerm()) > origin.recoveryId();
+    nextQueryNanos = host.getNanoTime();
     progress = ImportProgress.load(rows);
     committedProgress = progress;
     committedIndex = host.getCommittedIndex();
@@ -68,9 +81,7 @@ final class RangeImport {
       return false;
     }
     if (batch.number() == 0) {
-      if (order > 0 || (order == 0 && progress.batchCount() == 0 && deletionPager == null)) {
-        startDeletion(batch.attempt());
-      }
+      startDeletionIfNeeded(batch.attempt());
       return false;
     }
     // The parent repeats a batch, and serves meanwhile unless it is the last.
@@ -81,9 +92,7 @@ final class RangeImport {
     }
     ByteReader reader = new ByteReader(batch.changes());
     long excessInboxBytes = batch.isLast() ? inheritHeader(reader) : 0;
-    while (reader.hasRemaining()) {
-      applyChange(RowChange.readFrom(reader));
-    }
+    applyChanges(reader);
     journal.countBacklog(Table.INBOX.getPrefix(), -excessInboxBytes);
     saveProgress(new ImportProgress(progress.attempt(), progress.batchCount() + 1, batch.isLast()));
     if (batch.isLast()) {
@@ -93,7 +102,42 @@ final class RangeImport {
     return batch.isLast();
   }
 
+  /**
+   * Deletes an incomplete copy, and activates the child on a later repetition of {@code start}.
+   * Returns whether it has done the latter. The child decides, because its query may be outdated.
+   */
+  boolean handleEmptyStart(SplitMessage.EmptyStart start) {
+    boolean awaitsLastBatch =
+        !start.copyAttempt().equals(SplitMessage.Attempt.NONE)
+            && progress.attempt().equals(start.copyAttempt())
+            && progress.batchCount() == start.copyBatchCount();
+    if (!isRecovered || progress.isActive() || awaitsLastBatch) {
+      return false;
+    }
+    startDeletionIfNeeded(start.attempt());
+    if (!progress.attempt().equals(start.attempt()) || progress.batchCount() == 0) {
+      return false;
+    }
+    LOGGER.warn(
+        "Partition {} was recovered from a copy that predates its split from partition {}, so it starts without keys",
+        host.getPartitionId(),
+        parentId);
+    PartitionHeader header = journal.getHeader();
+    header.recordIndexOffset = start.recordIndexOffset();
+    header.inheritedLetterCount = start.letterCount();
+    header.recordRecovery(Terms.getRecoveryId(host.getTerm()));
+    RecoveryLoss.recordInterval(
+        journal, /* previousRecoveryId= */ 0, /* previousTime= */ 0, host.getTimeMillis());
+    applyChanges(new ByteReader(start.changes()));
+    saveProgress(new ImportProgress(start.attempt(), /* batchCount= */ 2, /* isActive= */ true));
+    return true;
+  }
+
   void advance() {
+    if (isRecovered && !progress.isActive() && host.getNanoTime() - nextQueryNanos >= 0) {
+      nextQueryNanos = host.getNanoTime() + QUERY_INTERVAL_NANOS;
+      host.broadcastMessage(new SplitMessage.CutoverQuery(parentId, host.getPartitionId()));
+    }
     if (deletionPager != null) {
       deletePage(deletionPager);
     } else if (requesterId != 0 && progress.equals(committedProgress)) {
@@ -128,6 +172,12 @@ final class RangeImport {
     return reader.readVarint();
   }
 
+  private void applyChanges(ByteReader reader) {
+    while (reader.hasRemaining()) {
+      applyChange(RowChange.readFrom(reader));
+    }
+  }
+
   private void applyChange(RowChange change) {
     byte[] key = change.key();
     byte[] value = change.value();
@@ -156,9 +206,15 @@ final class RangeImport {
     }
   }
 
-  private void startDeletion(SplitMessage.Attempt attempt) {
-    deletionPager = new RowPager(rows, host.getLimits().pageRowCount());
-    saveProgress(new ImportProgress(attempt, /* batchCount= */ 0, /* isActive= */ false));
+  /**
+   * Starts {@code attempt} if it is new, or if an earlier leader has left its deletion unfinished.
+   */
+  private void startDeletionIfNeeded(SplitMessage.Attempt attempt) {
+    int order = attempt.compareTo(progress.attempt());
+    if (order > 0 || (order == 0 && progress.batchCount() == 0 && deletionPager == null)) {
+      deletionPager = new RowPager(rows, host.getLimits().pageRowCount());
+      saveProgress(new ImportProgress(attempt, /* batchCount= */ 0, /* isActive= */ false));
+    }
   }
 
   private void deletePage(RowPager pager) {

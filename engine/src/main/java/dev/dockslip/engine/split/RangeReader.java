@@ -36,6 +36,7 @@ final class RangeReader implements Journal.WriteListener {
   private final Map<KeyId, Long> excessBytesByKey = new HashMap<>();
 
   private final ByteWriter batch = new ByteWriter();
+  private long sharedBytes;
 
   RangeReader(RowCache rows, long firstHash, long lastHash, EngineLimits limits) {
 
@@ -79,7 +80,9 @@ final class RangeReader implements Journal.WriteListener {
     pager.visitPage(
         key -> isCopied(RowOwners.findOwnerHash(key, null, rows)),
         (key, value) -> {
-          addRow(key, value);
+          long ownerHash = RowOwners.findOwnerHash(key, value, rows);
+          sharedBytes += ownerHash == RowOwners.BOTH ? key.length + value.length : 0;
+          addRow(key, value, ownerHash);
           return batch.getSize() < maxBatchBytes - maxBatchBytes / 4;
         });
   }
@@ -105,6 +108,11 @@ final class RangeReader implements Journal.WriteListener {
     return changes;
   }
 
+  /** Returns the size of the scanned rows that both parent and child keep. */
+  long getSharedBytes() {
+    return sharedBytes;
+  }
+
   long getExcessInboxBytes() {
     return excessBytesByKey.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -117,7 +125,7 @@ final class RangeReader implements Journal.WriteListener {
     while (!changedKeys.isEmpty() && batch.getSize() < maxBytes) {
       byte[] key = changedKeys.removeFirst().array();
       byte[] value = rows.get(key);
-      addRow(key, value);
+      addRow(key, value, RowOwners.findOwnerHash(key, value, rows));
       byte[] bundledPrefix = value == null ? PartitionRows.findBundledPrefix(key) : null;
       if (bundledPrefix != null) {
         // The rows that have outgrown a bundle were stored without a write of their own.
@@ -133,8 +141,8 @@ final class RangeReader implements Journal.WriteListener {
     return changedKeys.isEmpty();
   }
 
-  private void addRow(byte[] key, byte @Nullable [] value) {
-    if (!isCopied(RowOwners.findOwnerHash(key, value, rows))) {
+  private void addRow(byte[] key, byte @Nullable [] value, long ownerHash) {
+    if (!isCopied(ownerHash)) {
       return;
     }
     new RowChange(key, value, /* isPrefix= */ false).writeTo(batch);

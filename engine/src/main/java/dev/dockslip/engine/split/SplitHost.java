@@ -32,6 +32,13 @@ public interface SplitHost {
    */
   boolean hasShortage();
 
+  /**
+   * Declares that only checkpoints from {@code index} on lack the moved rows, and requests one.
+   *
+   * @param index {@link Long#MAX_VALUE} while those rows are being deleted
+   */
+  void setCleanupIndex(long index);
+
   /** Sends {@code message} to a node, which may be this one. It may be lost. */
   void sendMessage(int nodeId, SplitMessage message);
 

@@ -9,6 +9,7 @@ import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.output.StreamRow;
 import dev.dockslip.engine.output.Streams;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.storage.state.RowCache;
@@ -49,7 +50,9 @@ public final class Splits {
   /** By child, the last batches that may not have reached all its voters. */
   private final SortedMap<Integer, BatchSender> activations = new TreeMap<>();
 
-  private final List<Runnable> holdQueries = new ArrayList<>();
+  /** Answers that read the streams, and so wait for the end of a round. */
+  private final List<Runnable> answers = new ArrayList<>();
+
   private final StreamHolds holds;
   private final Placement.@Nullable Origin origin;
   private final @Nullable RangeImport rangeImport;
@@ -71,12 +74,16 @@ public final class Splits {
         Math.max(journal.getHeader().recoveryId, lineage.getRecoveryId(placement, host.getTerm()));
     holds = new StreamHolds(host, journal, recoveryId);
     origin = placement.getGroup(host.getPartitionId()).origin();
-    rangeImport = origin == null ? null : new RangeImport(host, journal, rows, origin.parentId());
+    rangeImport = origin == null ? null : new RangeImport(host, journal, rows, origin);
     lineage.cutovers().forEach(this::resumeCutover);
     if (lineage.cutovers().stream().anyMatch(cutover -> !cutover.isCleanedUp())) {
       movedRows =
           new MovedRows(journal, rows, lineage.getLastOwnHash(), host.getLimits().pageRowCount());
     }
+    host.setCleanupIndex(
+        movedRows != null
+            ? Long.MAX_VALUE
+            : cutovers.values().stream().mapToLong(Cutover::cleanupIndex).max().orElse(0));
   }
 
   /** See {@link Lineage#mayServe}. */
@@ -89,8 +96,21 @@ public final class Splits {
     return recoveryId;
   }
 
+  /**
+   * Returns about how much of the stored rows is no reason for a split: the backlog, and what the
+   * last split has had to give to both sides, such as the producers' checksums.
+   */
+  public long estimateIndivisibleBytes() {
+    return journal.getHeader().backlogBytes + lineage.getSharedBytes();
+  }
+
   public boolean isStreamHeld(String stream, String subscriber) {
     return holds.isHeld(stream, subscriber);
+  }
+
+  /** See {@link StreamHolds#revokeRelease}. */
+  public void revokeRelease(String stream, String subscriber) {
+    holds.revokeRelease(stream, subscriber);
   }
 
   /** Returns whether no handler may start now. */
@@ -124,9 +144,16 @@ public final class Splits {
           host.restart();
         }
       }
+      case SplitMessage.EmptyStart start when rangeImport != null -> {
+        if (rangeImport.handleEmptyStart(start)) {
+          host.restart();
+        }
+      }
+      case SplitMessage.CutoverQuery query ->
+          answers.add(() -> answerCutoverQuery(nodeId, query.childId()));
       case SplitMessage.Progress progress -> handleProgress(nodeId, progress);
       case SplitMessage.HoldQuery query ->
-          holdQueries.add(() -> answerHoldQuery(nodeId, query.childId()));
+          answers.add(() -> answerHoldQuery(nodeId, query.childId()));
       case SplitMessage.Holds answer when mayServe -> holds.applyAnswer(answer.streams());
       default -> {}
     }
@@ -151,8 +178,8 @@ public final class Splits {
       commitCutover(export);
       return;
     }
-    holdQueries.forEach(Runnable::run);
-    holdQueries.clear();
+    answers.forEach(Runnable::run);
+    answers.clear();
     if (origin != null && rangeImport != null) {
       holds.sendQueryIfDue(origin.parentId());
       rangeImport.advance();
@@ -161,7 +188,9 @@ public final class Splits {
       LOGGER.info(
           "Partition {} has deleted the rows that its splits have moved", host.getPartitionId());
       movedRows = null;
-      List.copyOf(cutovers.values()).forEach(cutover -> saveCutover(cutover.markCleanedUp()));
+      long index = journal.estimateOpenIndex() - journal.getHeader().recordIndexOffset;
+      List.copyOf(cutovers.values()).forEach(cutover -> saveCutover(cutover.markCleanedUp(index)));
+      host.setCleanupIndex(index);
     }
   }
 
@@ -200,16 +229,34 @@ public final class Splits {
     if (export != null && export.child.id() == childId) {
       hasActiveChild |= progress.isActive();
       export.handleProgress(nodeId, progress);
-    } else if (activation != null && !activation.handleProgress(nodeId, progress)) {
-      LOGGER.error(
-          "Partition {} was recovered from a copy that predates its split from partition {}, so its keys are lost; restore the cluster from the archive",
-          childId,
-          host.getPartitionId());
-    } else if (activation != null && activation.isIdle()) {
+    } else if (activation != null && !(progress.isActive() && progress.isOnAllVoters())) {
+      // A child that lacks an earlier batch sends a CutoverQuery.
+      var _ = activation.handleProgress(nodeId, progress);
+    } else if (activation != null) {
       activations.remove(childId);
       journal.delete(Cutover.createBatchKey(childId));
       saveCutover(requireNonNull(cutovers.get(childId)).markActive());
     }
+  }
+
+  private void answerCutoverQuery(int nodeId, int childId) {
+    Cutover cutover = cutovers.get(childId);
+    if (cutover == null) {
+      return;
+    }
+    SortedMap<String, StreamRow> streams = loadStreams();
+    ByteWriter changes = new ByteWriter();
+    createChildRows(cutover, streams).forEach(row -> row.writeTo(changes));
+    var start =
+        new SplitMessage.EmptyStart(
+            childId,
+            new SplitMessage.Attempt(host.getTerm(), /* index= */ Long.MAX_VALUE),
+            cutover.requiredProgress().attempt(),
+            cutover.requiredProgress().batchCount(),
+            journal.estimateOpenIndex() + RECORD_INDEX_GAP,
+            countLetters(streams),
+            changes.toByteArray());
+    journal.afterCommit(() -> host.sendMessage(nodeId, start));
   }
 
   private void answerHoldQuery(int nodeId, int childId) {
@@ -236,22 +283,27 @@ public final class Splits {
             finished.child.id(),
             finished.child.firstHash(),
             finished.getProgress(),
-            /* isCleanedUp= */ false,
+            /* cleanupIndex= */ 0,
+            finished.getSharedBytes(),
             streamEnds,
             ProducerRow.readOutboxPositions(journal));
     if (!hasActiveChild) {
-      StreamRow letters = streams.get(Output.DEAD_LETTERS.name());
       journal.put(
           Cutover.createBatchKey(cutover.childId()),
           finished.finishCopy(
               createChildRows(cutover, streams),
               journal.estimateOpenIndex() + RECORD_INDEX_GAP,
-              journal.getHeader().inheritedLetterCount
-                  + (letters == null ? 0 : letters.getLastSequence())));
+              countLetters(streams)));
     }
     saveCutover(hasActiveChild ? cutover.markActive() : cutover);
     LOGGER.info("Partition {} cuts over to partition {}", host.getPartitionId(), cutover.childId());
     host.restart();
+  }
+
+  private long countLetters(Map<String, StreamRow> streams) {
+    StreamRow letters = streams.get(Output.DEAD_LETTERS.name());
+    return journal.getHeader().inheritedLetterCount
+        + (letters == null ? 0 : letters.getLastSequence());
   }
 
   private List<RowChange> createChildRows(Cutover cutover, Map<String, StreamRow> streams) {
@@ -271,7 +323,7 @@ public final class Splits {
     childRows.add(
         new RowChange(
             Ancestry.ROW_KEY,
-            lineage.ancestry().createForChild(parent, recoveryId).encode(),
+            lineage.ancestry().createForChild(parent, recoveryId, cutover.sharedBytes()).encode(),
             /* isPrefix= */ false));
     childRows.add(StreamHolds.createRow(recoveryId, holds.describeChildHolds(cutover)));
     return childRows;

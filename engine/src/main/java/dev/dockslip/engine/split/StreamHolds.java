@@ -89,10 +89,25 @@ final class StreamHolds {
       merged.forEach((stream, released) -> released.addAll(requireNonNull(known.get(stream))));
     }
     if (!merged.equals(known)) {
-      releasesByStream = merged;
-      RowChange row = createRow(journal.getHeader().recoveryId, encodeStreams(merged));
-      journal.put(row.key(), requireNonNull(row.value()));
+      saveReleases(merged);
     }
+  }
+
+  /**
+   * Holds {@code stream} for a new subscriber, whose deleted namesake may have passed its parent.
+   */
+  void revokeRelease(String stream, String subscriber) {
+    SortedMap<String, Set<String>> known = releasesByStream;
+    Set<String> released = known == null ? null : known.get(stream);
+    if (known != null && released != null && released.remove(subscriber)) {
+      saveReleases(known);
+    }
+  }
+
+  private void saveReleases(SortedMap<String, Set<String>> releases) {
+    releasesByStream = releases;
+    RowChange row = createRow(journal.getHeader().recoveryId, encodeStreams(releases));
+    journal.put(row.key(), requireNonNull(row.value()));
   }
 
   /**

@@ -141,7 +141,8 @@ class Format1PayloadTest {
             List.of(new Input(1, "item", "old", json), new Input(2, "item", "new", json)),
             0,
             PositionToken.NONE,
-            /* lastLegacyPosition= */ 1);
+            /* lastLegacyPosition= */ 1,
+            /* skippedCount= */ 0);
 
     fixture.handleRequest(leader, new Request.OpenProducer(0, "outbox", 1, 1));
     fixture.handleRequest(

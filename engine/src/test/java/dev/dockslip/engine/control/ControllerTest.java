@@ -516,7 +516,10 @@ final class ControllerTest {
                   commitLatencyMicros.applyAsInt(leaderId, group.id()),
                   List.of(),
                   false,
-                  false));
+                  false,
+                  0,
+                  partitionBytes.applyAsLong(group.id()),
+                  0));
     }
     for (int id : runningIds) {
       controller.handleReport(

@@ -53,7 +53,7 @@ final class LoadSamplerTest {
 
   private LoadSampler.Load endWindow() {
     nowNanos += TimeUnit.SECONDS.toNanos(2);
-    sampler.tick(nowNanos);
+    sampler.tick(nowNanos, /* isBusy= */ false);
     return sampler.getLoad();
   }
 }

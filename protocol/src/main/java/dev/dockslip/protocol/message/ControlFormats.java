@@ -120,7 +120,10 @@ final class ControlFormats {
                     .writeString(key.key())
                     .writeVarint(key.runsPerSecond()))
         .writeBoolean(status.callsSuspended())
-        .writeBoolean(status.pending());
+        .writeBoolean(status.pending())
+        .writeLong(Double.doubleToLongBits(status.busyShare()))
+        .writeVarint(status.storedBytes())
+        .writeVarint(status.divisibleBytes());
   }
 
   private static Response.GroupStatus readGroupStatus(ByteReader reader) {
@@ -137,6 +140,9 @@ final class ControlFormats {
             source ->
                 new Response.HotKey(source.readString(), source.readString(), source.readVarint())),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        Double.longBitsToDouble(reader.readLong()),
+        reader.readVarint(),
+        reader.readVarint());
   }
 }

@@ -35,6 +35,7 @@ final class ProduceFormat {
   private static final int HAS_INSTANCE_ID = 2;
 
   private static final int HAS_LEGACY_INPUTS = 4;
+  private static final int HAS_SKIPPED_COUNT = 8;
 
   private ProduceFormat() {}
 
@@ -57,7 +58,11 @@ final class ProduceFormat {
         .writeVarint(
             (produce.allowsRefusedInputs() ? ALLOWS_REFUSED_INPUTS : 0)
                 | (produce.instanceId() != 0 ? HAS_INSTANCE_ID : 0)
-                | (produce.lastLegacyPosition() != 0 ? HAS_LEGACY_INPUTS : 0));
+                | (produce.lastLegacyPosition() != 0 ? HAS_LEGACY_INPUTS : 0)
+                | (produce.skippedCount() != 0 ? HAS_SKIPPED_COUNT : 0));
+    if (produce.skippedCount() != 0) {
+      writer.writeVarint(produce.skippedCount());
+    }
     if (produce.lastLegacyPosition() != 0) {
       writer.writeVarint(produce.lastLegacyPosition());
     }
@@ -93,9 +98,10 @@ final class ProduceFormat {
     long settledPosition = reader.readVarint();
     long answeredPosition = reader.readVarint();
     int flags = reader.readVarintAsInt();
-    if (flags > (ALLOWS_REFUSED_INPUTS | HAS_INSTANCE_ID | HAS_LEGACY_INPUTS)) {
+    if (flags > (ALLOWS_REFUSED_INPUTS | HAS_INSTANCE_ID | HAS_LEGACY_INPUTS | HAS_SKIPPED_COUNT)) {
       throw new MalformedDataException("a batch has the unknown flags " + flags);
     }
+    long skippedCount = (flags & HAS_SKIPPED_COUNT) != 0 ? reader.readVarint() : 0;
     long lastLegacyPosition = (flags & HAS_LEGACY_INPUTS) != 0 ? reader.readVarint() : 0;
     long instanceId = (flags & HAS_INSTANCE_ID) != 0 ? reader.readLong() : 0;
     PositionToken token = PositionToken.read(reader);
@@ -111,7 +117,8 @@ final class ProduceFormat {
         inputs,
         instanceId,
         token,
-        lastLegacyPosition);
+        lastLegacyPosition,
+        skippedCount);
   }
 
   /** The decoding state that the inputs of one batch share. */

@@ -212,13 +212,15 @@ final class RecoveryFormats {
         .writeVarint(flow.partition())
         .writeVarint(flow.recoveryId())
         .writeVarint(flow.lastSequence())
-        .writeVarint(flow.acknowledgedSequence());
+        .writeVarint(flow.acknowledgedSequence())
+        .writeVarint(flow.skippedCount());
   }
 
   private static Response.MessageFlow readFlow(ByteReader reader) {
     return new Response.MessageFlow(
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readVarint());
   }

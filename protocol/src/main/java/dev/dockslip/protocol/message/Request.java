@@ -158,6 +158,7 @@ public sealed interface Request extends Message {
    *     repeats epochs, but not this id
    * @param token replaces the producer's stored token, if its version is higher
    * @param lastLegacyPosition the inputs up to here are messages from before data format 4
+   * @param skippedCount for an outbox, the last {@link Response.MessagesAccepted#skippedCount}
    */
   record Produce(
       int partition,
@@ -170,7 +171,8 @@ public sealed interface Request extends Message {
       List<Input> inputs,
       long instanceId,
       PositionToken token,
-      long lastLegacyPosition)
+      long lastLegacyPosition,
+      long skippedCount)
       implements ToPartition {
     /** Creates a batch of new inputs. */
     public Produce(
@@ -195,7 +197,8 @@ public sealed interface Request extends Message {
           inputs,
           instanceId,
           token,
-          /* lastLegacyPosition= */ 0);
+          /* lastLegacyPosition= */ 0,
+          /* skippedCount= */ 0);
     }
 
     /** Creates a batch of whichever instance has {@code epoch}. */

@@ -125,8 +125,10 @@ public sealed interface Response extends Message {
    * @param position the last one that the partition has consumed
    * @param lastChildId that of the partition's latest split, or 0. It has skipped the messages for
    *     the keys of its children
+   * @param skippedCount the positions up to {@code position} whose messages were for other
+   *     partitions of the same founding range
    */
-  record MessagesAccepted(long position, int lastChildId) implements Response {}
+  record MessagesAccepted(long position, int lastChildId, long skippedCount) implements Response {}
 
   /** The outcome of a single event, with the {@code detail} of an {@link InputResult}. */
   record Submitted(InputResult.Status status, byte[] detail) implements Response {}
@@ -407,6 +409,10 @@ public sealed interface Response extends Message {
    *     or 0 if there was too little input
    * @param callsSuspended whether calls wait for an operator after a forced recovery or a restore
    * @param pending whether this is the child of a split, and has not been activated
+   * @param busyShare the recent share of the time in which a worker thread ran the partition
+   * @param storedBytes about the size of its live rows at its last checkpoint
+   * @param divisibleBytes the part of those that a split would divide, or 0 while they may include
+   *     keys that a split has moved away
    */
   record GroupStatus(
       int group,
@@ -419,7 +425,10 @@ public sealed interface Response extends Message {
       long commitLatencyMicros,
       List<HotKey> hotKeys,
       boolean callsSuspended,
-      boolean pending) {}
+      boolean pending,
+      double busyShare,
+      long storedBytes,
+      long divisibleBytes) {}
 
   /** A key's recent rate of handler runs, estimated from a sample. */
   record HotKey(String keyType, String key, long runsPerSecond) {}
@@ -450,7 +459,8 @@ public sealed interface Response extends Message {
    *
    * @param sourceNodeId the node whose copy continues, or 0 if no node has one
    * @param lastIndex that of the source's last change
-   * @param lastEntryTime that of the source's last change. Later events are lost
+   * @param lastEntryTime that of the source's last change. Later events are lost. 0 if the source
+   *     has no keys, as a split's child before its activation
    * @param newerArchiveTime that of the archive's last entry if the source lacks it, or else 0
    * @param lostNodeIds the replicas that are silent or empty
    * @param divergedNodeIds the nodes that keep a copy with changes that the source may lack
@@ -489,8 +499,14 @@ public sealed interface Response extends Message {
    *
    * @param partition that of the other end
    * @param recoveryId the sender's, when it created the outbox
+   * @param skippedCount see {@link MessagesAccepted}, as of {@code acknowledgedSequence}
    */
-  record MessageFlow(int partition, int recoveryId, long lastSequence, long acknowledgedSequence) {}
+  record MessageFlow(
+      int partition,
+      int recoveryId,
+      long lastSequence,
+      long acknowledgedSequence,
+      long skippedCount) {}
 
   /** The calls of a node, for each service of its application. */
   record Services(List<ServiceSample> services) implements Response {}

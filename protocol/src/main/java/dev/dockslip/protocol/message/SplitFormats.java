@@ -85,9 +85,25 @@ final class SplitFormats {
               208,
               Response.MessagesAccepted.class,
               (response, writer) ->
-                  writer.writeVarint(response.position()).writeVarint(response.lastChildId()),
+                  writer
+                      .writeVarint(response.position())
+                      .writeVarint(response.lastChildId())
+                      .writeVarint(response.skippedCount()),
               reader ->
-                  new Response.MessagesAccepted(reader.readVarint(), reader.readVarintAsInt())));
+                  new Response.MessagesAccepted(
+                      reader.readVarint(), reader.readVarintAsInt(), reader.readVarint())),
+          new MessageFormat<>(
+              209,
+              SplitMessage.CutoverQuery.class,
+              (query, writer) -> writer.writeVarint(query.targetId()).writeVarint(query.childId()),
+              reader ->
+                  new SplitMessage.CutoverQuery(
+                      reader.readVarintAsInt(), reader.readVarintAsInt())),
+          new MessageFormat<>(
+              210,
+              SplitMessage.EmptyStart.class,
+              SplitFormats::writeEmptyStart,
+              SplitFormats::readEmptyStart));
 
   private SplitFormats() {}
 
@@ -113,5 +129,27 @@ final class SplitFormats {
         reader.readVarint(),
         reader.readBoolean(),
         reader.readBoolean());
+  }
+
+  private static void writeEmptyStart(SplitMessage.EmptyStart start, ByteWriter writer) {
+    start.attempt().writeTo(writer.writeVarint(start.targetId()));
+    start
+        .copyAttempt()
+        .writeTo(writer)
+        .writeVarint(start.copyBatchCount())
+        .writeVarint(start.recordIndexOffset())
+        .writeVarint(start.letterCount())
+        .writeBytes(start.changes());
+  }
+
+  private static SplitMessage.EmptyStart readEmptyStart(ByteReader reader) {
+    return new SplitMessage.EmptyStart(
+        reader.readVarintAsInt(),
+        SplitMessage.Attempt.readFrom(reader),
+        SplitMessage.Attempt.readFrom(reader),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readBytes());
   }
 }

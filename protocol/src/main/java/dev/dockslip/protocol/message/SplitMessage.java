@@ -58,6 +58,30 @@ public sealed interface SplitMessage extends Message {
       boolean isOnAllVoters)
       implements SplitMessage {}
 
+  /**
+   * Sent by a child that is not active after its recovery. A parent that has cut over answers with
+   * {@link EmptyStart}.
+   */
+  record CutoverQuery(int targetId, int childId) implements SplitMessage {}
+
+  /**
+   * Activates a child without keys, unless the parent's last batch can still complete its copy.
+   *
+   * @param attempt exceeds that of the copy
+   * @param copyAttempt with {@code copyBatchCount}, what the last batch continues. {@link
+   *     Attempt#NONE} if the parent has deleted that batch
+   * @param changes the rows that a child needs besides its keys
+   */
+  record EmptyStart(
+      int targetId,
+      Attempt attempt,
+      Attempt copyAttempt,
+      long copyBatchCount,
+      long recordIndexOffset,
+      long letterCount,
+      byte[] changes)
+      implements SplitMessage {}
+
   /** Asks the parent's leader for {@link Holds}. */
   record HoldQuery(int targetId, int childId) implements SplitMessage {}
 

@@ -40,7 +40,10 @@ final class SubscriptionRequest {
   /** The approximate size of an emit in a response, apart from its key and value. */
   private static final int EMIT_OVERHEAD_BYTES = 100;
 
-  private record ClaimBody(@Nullable String cursor, @Nullable List<@Nullable Integer> partitions) {}
+  private record ClaimBody(
+      @Nullable String cursor,
+      @Nullable List<@Nullable Integer> partitions,
+      @Nullable List<@Nullable Integer> excludedPartitions) {}
 
   private record CursorBody(@Nullable String cursor) {}
 
@@ -61,14 +64,19 @@ final class SubscriptionRequest {
     Output<byte[]> output = new Output<>(context.getOutputName(request), Codec.bytes());
     String subscription = request.getParameter("subscription");
     placement = context.getClient().getPlacement();
-    consumer = context.getClient().getManualConsumer(output, subscription);
+    // A cursor adds the children of its partitions at its next use.
+    consumer =
+        context
+            .getClient()
+            .getManualConsumer(output, subscription)
+            .withAssignedPartitions(_ -> true);
     token = new CursorToken(placement.clusterId(), output.name(), subscription);
   }
 
   /** Fences earlier consumers, and continues from the body's cursor or the acknowledged one. */
   CompletableFuture<ApiResponse> claimPartitions(byte[] body) {
     ClaimBody claim =
-        body.length == 0 ? new ClaimBody(null, null) : Json.decode(body, ClaimBody.class);
+        body.length == 0 ? new ClaimBody(null, null, null) : Json.decode(body, ClaimBody.class);
     SortedMap<Integer, Cursor> stored =
         claim.cursor() == null ? new TreeMap<>() : decodeCursors(claim.cursor());
     SortedMap<Integer, Cursor> cursors = Collections.synchronizedSortedMap(new TreeMap<>());
@@ -131,15 +139,36 @@ final class SubscriptionRequest {
         .toList();
   }
 
+  /** A listed partition includes its descendants, so that no split leaves keys without a reader. */
   private Collection<Integer> selectPartitions(ClaimBody claim, SortedMap<Integer, Cursor> stored) {
     List<Integer> allIds = placement.partitions().stream().map(Placement.Partition::id).toList();
     if (claim.partitions() == null) {
+      if (claim.excludedPartitions() != null) {
+        throw new IllegalArgumentException("field 'excluded_partitions' needs field 'partitions'");
+      }
       return stored.isEmpty() ? allIds : stored.keySet();
     }
     Set<Integer> selectedIds = new LinkedHashSet<>(claim.partitions());
     if (selectedIds.isEmpty() || !new HashSet<>(allIds).containsAll(selectedIds)) {
       throw new IllegalArgumentException(
           "field 'partitions' is " + selectedIds + "; expected some of " + allIds);
+    }
+    Set<Integer> excludedIds =
+        claim.excludedPartitions() == null ? Set.of() : new HashSet<>(claim.excludedPartitions());
+    if (!new HashSet<>(allIds).containsAll(excludedIds)
+        || !Collections.disjoint(selectedIds, excludedIds)) {
+      throw new IllegalArgumentException(
+          "field 'excluded_partitions' is %s; expected some of %s that are not in 'partitions'"
+              .formatted(excludedIds, allIds));
+    }
+    // In the order of their hashes, a child follows its parent.
+    for (Placement.Partition child : placement.partitions()) {
+      Placement.Origin origin = child.origin();
+      if (origin != null
+          && selectedIds.contains(origin.parentId())
+          && !excludedIds.contains(child.id())) {
+        selectedIds.add(child.id());
+      }
     }
     return selectedIds;
   }

@@ -42,6 +42,7 @@ public final class DockslipCommand {
           ClusterCommand.class,
           StatusCommand.class,
           MemberCommands.class,
+          PartitionCommands.class,
           SubmitCommand.class,
           TailCommand.class,
           ExportCommand.class,

@@ -152,6 +152,10 @@ final class RecoverCommand extends AdminCommand {
     StringBuilder line = new StringBuilder("Partition " + recovery.partition());
     if (recovery.sourceNodeId() == 0) {
       line.append(" stays unavailable, because no node has a copy.");
+    } else if (recovery.lastEntryTime() == 0) {
+      line.append(
+          " continues from node %d, which has none of its keys. If a split has created it, it gets the keys that its parent still has; all others are lost."
+              .formatted(recovery.sourceNodeId()));
     } else {
       line.append(
           " continues from node %d, whose last change is entry %d of %s. Later events are lost."

@@ -5,6 +5,7 @@ import static dev.dockslip.server.config.SettingsReader.createIntegerParser;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.control.SplitSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -104,7 +106,24 @@ final class ConfigurationParser {
             "cluster.dead-node-timeout", Duration.ofSeconds(3), defaults.deadNodeTimeout()),
         reader.readDuration("cluster.rebalance-delay", Duration.ZERO, defaults.rebalanceDelay()),
         defaults.maxFormatVersion(),
-        /* allowsSplits= */ false);
+        parseSplitSettings());
+  }
+
+  private SplitSettings parseSplitSettings() {
+    SplitSettings defaults = SplitSettings.DEFAULT;
+    return new SplitSettings(
+        reader
+            .readOptional(
+                "cluster.splits",
+                text ->
+                    switch (text.toLowerCase(Locale.ROOT)) {
+                      case "automatic" -> true;
+                      case "manual" -> false;
+                      default -> throw new IllegalArgumentException("expected automatic or manual");
+                    })
+            .orElse(defaults.isAutomatic()),
+        DEFAULT_PARTITIONS_PER_NODE,
+        reader.readBytes("cluster.max-partition-size", MEBIBYTE, defaults.maxPartitionBytes()));
   }
 
   private Placement parsePlacement(boolean isFounding) {

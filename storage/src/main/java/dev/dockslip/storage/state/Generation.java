@@ -64,6 +64,7 @@ final class Generation {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final AtomicInteger openSnapshotCount = new AtomicInteger();
   private volatile Checkpoint checkpoint = Checkpoint.EMPTY;
+  private volatile long storedBytes;
   private volatile boolean isCompactionSuspended;
 
   /** False while no ordered row has been deleted since {@link #reclaimSpace}. */
@@ -136,6 +137,7 @@ final class Generation {
     openPointRows();
     if (!needsMigration()) {
       database.run("index segments", _ -> pointRows.indexSegments());
+      storedBytes = pointRows.estimateLiveBytes() + getTableFileBytes();
     }
   }
 
@@ -219,6 +221,7 @@ final class Generation {
               && !database.isClosing()) {
             commitChanges(db, newCheckpoint, RowChanges.createEmpty(database.keyHasher));
           }
+          storedBytes = pointRows.estimateLiveBytes() + readTableFileBytes(db);
         });
   }
 
@@ -262,8 +265,16 @@ final class Generation {
   }
 
   long getTableFileBytes() {
-    return database.call(
-        "list table files", db -> db.getLongProperty(columnFamily, "rocksdb.live-sst-files-size"));
+    return database.call("list table files", this::readTableFileBytes);
+  }
+
+  private long readTableFileBytes(RocksDB db) throws RocksDBException {
+    return db.getLongProperty(columnFamily, "rocksdb.live-sst-files-size");
+  }
+
+  /** See {@link PartitionStore#estimateStoredBytes}. */
+  long getStoredBytes() {
+    return storedBytes;
   }
 
   boolean isCompactionSuspended() {

@@ -75,7 +75,16 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   /** The rows at one checkpoint. They are never modified, so snapshots and copies share them. */
-  private record Version(Checkpoint checkpoint, NavigableMap<byte[], byte[]> rows) {}
+  private record Version(Checkpoint checkpoint, NavigableMap<byte[], byte[]> rows, long byteCount) {
+    Version(Checkpoint checkpoint, NavigableMap<byte[], byte[]> rows) {
+      this(
+          checkpoint,
+          rows,
+          rows.entrySet().stream()
+              .mapToLong(row -> row.getKey().length + row.getValue().length)
+              .sum());
+    }
+  }
 
   /** The rows of a partition from one snapshot installation to the next. */
   private static final class Generation {
@@ -111,6 +120,11 @@ public final class InMemoryStateStore implements StateStore {
     @Override
     public Checkpoint getCheckpoint() {
       return generation.version.checkpoint();
+    }
+
+    @Override
+    public long estimateStoredBytes() {
+      return generation.version.byteCount();
     }
 
     @Override

@@ -14,6 +14,9 @@ public interface PartitionStore extends RowReader, AutoCloseable {
   /** Returns the last checkpoint, without blocking. */
   Checkpoint getCheckpoint();
 
+  /** Returns about the size of the live rows at the last checkpoint. Never blocks or fails. */
+  long estimateStoredBytes();
+
   /** Returns the hasher of point rows' keys, without blocking. */
   KeyHasher getKeyHasher();
 

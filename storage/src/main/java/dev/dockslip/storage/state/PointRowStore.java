@@ -64,6 +64,17 @@ final class PointRowStore {
     return RowIndex.HEAP_BYTES_PER_RESIDENT_ROW * index.getResidentRowCount();
   }
 
+  /** Takes each segment's rows to be of equal size, so that no footer is read. */
+  long estimateLiveBytes() {
+    return index.listSegments().stream()
+        .mapToLong(
+            usage ->
+                usage.segment.getTotalRowBytes()
+                    * usage.liveRows.cardinality()
+                    / Math.max(1, usage.segment.getRowCount()))
+        .sum();
+  }
+
   /** See {@link PartitionStore#listPointKeys}. */
   List<byte[]> listKeys(long firstPosition, int minCount) {
     return index.listKeys(firstPosition, minCount);

@@ -40,6 +40,11 @@ final class RocksDbPartitionStore implements PartitionStore {
   }
 
   @Override
+  public long estimateStoredBytes() {
+    return generation.getStoredBytes();
+  }
+
+  @Override
   public KeyHasher getKeyHasher() {
     return generation.getKeyHasher();
   }

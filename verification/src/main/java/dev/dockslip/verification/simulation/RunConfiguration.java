@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.control.SplitSettings;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.verification.simulation.fault.FaultType;
@@ -44,16 +45,13 @@ record RunConfiguration(
 
   /** Leaves ids for the children of splits. */
   private static final List<Integer> PARTITION_IDS_BEFORE_SPLITS =
-      List.of(40_000, 7, 65_500, 0, 301);
+      List.of(40_000, 7, 65_000, 0, 301);
 
   static RunConfiguration draw(Simulator simulator, boolean hasSplits) {
     double faultShare = simulator.drawElement(List.of(0.1, 0.25, 0.25, 0.5, 1.0));
     boolean hasLargeSteps = simulator.drawChance(0.6);
     return new RunConfiguration(
-        drawCluster(
-            simulator,
-            drawLimits(simulator, hasLargeSteps),
-            hasSplits ? PARTITION_IDS_BEFORE_SPLITS : PARTITION_IDS),
+        drawCluster(simulator, drawLimits(simulator, hasLargeSteps), hasSplits),
         new ServicePolicy(
                 Duration.ofMillis(300),
                 Duration.ofSeconds(simulator.drawElement(List.of(3, 86_400, 86_400))),
@@ -92,17 +90,27 @@ record RunConfiguration(
     return simulator.drawChance(0.25) ? smallLimit : usualLimit;
   }
 
+  /** The sizes make the controller split some runs' partitions, besides the operator. */
+  private static SplitSettings drawSplitSettings(Simulator simulator) {
+    return new SplitSettings(
+        /* isAutomatic= */ true,
+        SplitSettings.DEFAULT.partitionsPerNode(),
+        simulator.drawElement(List.of(128L << 10, 1L << 20, 1L << 30)));
+  }
+
   private static ClusterConfiguration drawCluster(
-      Simulator simulator, EngineLimits limits, List<Integer> partitionIds) {
+      Simulator simulator, EngineLimits limits, boolean hasSplits) {
+    List<Integer> partitionIds = hasSplits ? PARTITION_IDS_BEFORE_SPLITS : PARTITION_IDS;
     int replicaCount = simulator.drawElement(List.of(1, 3, 3, 3, 3, 3, 5, 5));
     int segmentBytes = simulator.drawElement(List.of(4 << 10, 16 << 10, 64 << 10));
     return new ClusterConfiguration(
         Math.max(replicaCount, simulator.drawElement(List.of(3, 3, 3, 4, 5))),
         simulator.drawElement(List.of(0, 0, 1, 3)),
         new ClusterSettings(
-            List.of(),
-            Duration.ofSeconds(simulator.drawElement(List.of(3, 120))),
-            Duration.ofMillis(simulator.drawElement(List.of(0, 2_000, 15_000)))),
+                List.of(),
+                Duration.ofSeconds(simulator.drawElement(List.of(3, 120))),
+                Duration.ofMillis(simulator.drawElement(List.of(0, 2_000, 15_000))))
+            .withSplits(hasSplits ? drawSplitSettings(simulator) : SplitSettings.MANUAL),
         replicaCount,
         partitionIds.subList(0, simulator.drawElement(List.of(1, 2, 2, 3, 3, 5))),
         new NodeSettings(

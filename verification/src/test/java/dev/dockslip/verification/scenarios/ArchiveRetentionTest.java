@@ -9,6 +9,7 @@ import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.io.IOException;
 import java.time.Duration;
@@ -104,6 +105,78 @@ class ArchiveRetentionTest extends ArchiveScenario {
   }
 
   @Test
+  void journalOfAMovedKeyContinuesInTheParentsArchiveAlsoAfterARestore() throws IOException {
+    processAndUpload("in the parent");
+    splitOffKey();
+    processAndUpload("in the child");
+    processLargeEventsInEachPartition();
+    assertThat(listEvents(readJournal())).containsExactly("in the parent", "in the child");
+
+    restoreAndReopen(RestoreTarget.LATEST);
+    processAndUpload("restored");
+    assertThat(listEvents(readJournal()))
+        .containsExactly("in the parent", "in the child", "restored");
+    assertThat(readJournal().truncated()).isFalse();
+  }
+
+  @Test
+  void expiryBeforeASplitKeepsTheChildAndALaterOneIncludesIt() throws IOException {
+    processAndUpload("in the parent");
+    Instant timeBeforeSplit = getTrueTime();
+    runFor(UPLOAD_DURATION);
+    splitOffKey();
+    processLargeEventsInEachPartition();
+    Instant timeAfterSplit = getTrueTime();
+    runFor(UPLOAD_DURATION);
+    processAndUpload("in the child");
+    String childDirectory = getArchive().getPartitionDirectory(Placement.FOUNDING_TIMELINE_ID, 1);
+
+    assertThat(listExpiredObjects(timeBeforeSplit))
+        .noneMatch(name -> name.contains(childDirectory));
+    List<String> names = listExpiredObjects(timeAfterSplit);
+    assertThat(names).anyMatch(name -> name.contains(childDirectory));
+    getArchive().deleteObjects(names);
+
+    assertThat(verifyArchive().problems()).isEmpty();
+    assertThat(listEvents(readJournal())).containsExactly("in the child");
+    assertThat(readJournal().truncated()).isTrue();
+    restoreAndReopen(new RestoreTarget(null, null, timeAfterSplit));
+    assertThat(readCount("key")).isEqualTo(1);
+  }
+
+  @Test
+  void timeBetweenACutoverAndTheChildsFirstBackupCanBeRestoredAndExpired() throws IOException {
+    processAndUpload("in the parent");
+    var _ = client.getClusterAdmin().startSplit(Placement.hashKey("key"));
+    // Its first election needs the store.
+    waitUntil("the child has a leader", () -> cluster.findLeader(1).isPresent());
+    store.setAvailable(false);
+    splitOffKey();
+    processAndUpload("in the child");
+    Instant time = getTrueTime();
+    runFor(UPLOAD_DURATION);
+    processAndUpload("before the first backup");
+    store.setAvailable(true);
+    runFor(UPLOAD_DURATION.multipliedBy(3));
+
+    getArchive().deleteObjects(listExpiredObjects(time));
+    assertThat(verifyArchive().problems()).isEmpty();
+    restoreAndReopen(new RestoreTarget(null, null, time));
+    assertThat(readCount("key")).isBetween(1, 2);
+  }
+
+  @Test
+  void verificationNamesAChildWithoutABackup() throws IOException {
+    splitOffKey();
+    processAndUpload("in the child");
+    destroyCluster(1);
+    String childDirectory = getArchive().getPartitionDirectory(Placement.FOUNDING_TIMELINE_ID, 1);
+    store.getObjects().keySet().removeIf(name -> name.contains(childDirectory));
+
+    assertThat(verifyArchive().problems()).singleElement().asString().contains(childDirectory);
+  }
+
+  @Test
   void earlierTimelineExpiresOnlyOnceItsSuccessorHasABackup() throws IOException {
     processAndUpload("first");
     assertThat(listExpiredObjects(getTrueTime().minus(Duration.ofDays(1)))).isEmpty();
@@ -179,6 +252,21 @@ class ArchiveRetentionTest extends ArchiveScenario {
         .keySet()
         .removeIf(
             name -> name.contains("/rows/") && uploadSuffixes.stream().noneMatch(name::contains));
+  }
+
+  /** Makes "key" the first key of partition 1. */
+  private void splitOffKey() {
+    long firstHash = Placement.hashKey("key");
+    awaitResult(client.getClusterAdmin().startSplit(firstHash));
+    awaitResult(client.getClusterAdmin().waitForSplit(firstHash, Duration.ofMinutes(1)));
+  }
+
+  private void processLargeEventsInEachPartition() {
+    long firstHash = Placement.hashKey("key");
+    processLargeEvents(SplitScenario.findKey("large", 0, firstHash - 1), LARGE_EVENT_COUNT);
+    processLargeEvents(
+        SplitScenario.findKey("large", firstHash, Long.MAX_VALUE), LARGE_EVENT_COUNT);
+    runFor(UPLOAD_DURATION);
   }
 
   private void processAndUpload(String... events) {

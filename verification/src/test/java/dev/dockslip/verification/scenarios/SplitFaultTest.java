@@ -1,15 +1,20 @@
 package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.dockslip.client.LossReport;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,6 +105,83 @@ final class SplitFaultTest extends SplitScenario {
 
   @Test
   void parentThatHasLostItsCutoverLeavesTheKeysToItsChild() {
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    restoreNodes(copies, 4, 5, 6);
+
+    assertKeysContinue();
+    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+  }
+
+  @Test
+  void childWhoseCopiesPredateItsSplitStartsWithoutKeys() {
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    startCopies(copies, 1, 2, 3);
+    Response.RecoveryPlan plan = recoverCluster();
+    client = connectClient(new SimulatedClient(cluster, "later-client"));
+
+    assertThat(plan.partitions())
+        .extracting(
+            Response.PartitionRecovery::partition, Response.PartitionRecovery::lastEntryTime)
+        .containsExactly(tuple(CHILD, 0L));
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .extracting(LossReport.PartitionLoss::partition, LossReport.PartitionLoss::lostAfter)
+        .containsExactly(tuple(CHILD, Instant.EPOCH));
+    enableCalls();
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvents(KEYS, "after the recovery");
+    KEYS.forEach(
+        key ->
+            assertThat(readCount(key))
+                .as(key)
+                .isEqualTo(Placement.hashKey(key) < MIDDLE_HASH ? 2 : 1));
+  }
+
+  @Test
+  void lossReportCountsNoMessageForAnotherPartition() {
+    List<NodeStorage> copies = sendMessagesAroundCopies(/* senderKey= */ KEPT_KEY);
+    restoreNodes(copies, 1, 2, 3);
+    client = connectClient(new SimulatedClient(cluster, "later-client"));
+
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .extracting(LossReport.PartitionLoss::partition, LossReport.PartitionLoss::lostMessageCount)
+        .containsExactly(tuple(CHILD, 5L));
+  }
+
+  @Test
+  void lossReportCountsEachRepeatableMessageOnce() {
+    List<NodeStorage> copies = sendMessagesAroundCopies(/* senderKey= */ MOVED_KEY);
+    splitAt(MIDDLE_HASH / 2);
+    restoreNodes(copies, 1, 2, 3);
+    client = connectClient(new SimulatedClient(cluster, "later-client"));
+
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .filteredOn(loss -> loss.partition() == CHILD)
+        .extracting(LossReport.PartitionLoss::repeatableMessageCount)
+        .containsExactly(10L);
+  }
+
+  /** The parent is on nodes 4 to 6 then. Each side gets five messages before, and five after. */
+  private List<NodeStorage> sendMessagesAroundCopies(String senderKey) {
+    copyStoragesDuringSplit();
+    eventHandler =
+        (context, event) -> {
+          for (int count = 0; count < 5 && event.equals("send"); count++) {
+            context.send(ITEMS, MOVED_KEY, "message");
+            context.send(ITEMS, KEPT_KEY, "message");
+          }
+        };
+    processEvent(senderKey, "send");
+    runFor(Duration.ofSeconds(2));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    processEvent(senderKey, "send");
+    runFor(Duration.ofSeconds(2));
+    return copies;
+  }
+
+  /**
+   * Finishes a split whose parent moves to nodes 4 to 6, and returns copies from before its end.
+   */
+  private List<NodeStorage> copyStoragesDuringSplit() {
     joiningNodeCount = 3;
     nodeSettings = nodeSettings.withLimits(EngineLimits.DEFAULT.withFullEntryBytes(256));
     startCluster();
@@ -117,10 +199,7 @@ final class SplitFaultTest extends SplitScenario {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
     processEvent(MOVED_KEY, "in the child");
-    restoreNodes(copies, 4, 5, 6);
-
-    assertKeysContinue();
-    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+    return copies;
   }
 
   private void assertKeysContinue() {

@@ -66,7 +66,8 @@ final class SplitTest extends SplitScenario {
     splitAt(MIDDLE_HASH + MIDDLE_HASH / 2);
     processEvent(key, "in the grandchild");
 
-    ManualConsumer<String> manual = client.getManualConsumer(LOG, SUBSCRIPTION);
+    ManualConsumer<String> manual =
+        client.getManualConsumer(LOG, SUBSCRIPTION).withAssignedPartitions(id -> id < 3);
     List<Cursor> cursors =
         IntStream.range(0, 3)
             .mapToObj(partition -> awaitResult(manual.claimPartition(partition)))
@@ -83,6 +84,43 @@ final class SplitTest extends SplitScenario {
       }
     }
     assertThat(emits).containsExactly("in the parent", "in the child", "in the grandchild");
+  }
+
+  @Test
+  void manualConsumerWithAFixedListIsToldOfTheChild() {
+    startsConsumer = false;
+    startCluster();
+    ManualConsumer<String> manual = client.getManualConsumer(LOG, SUBSCRIPTION);
+    Cursor cursor = awaitResult(manual.claimPartition(0));
+    var waitingFetch = manual.fetchEmits(0, cursor, 1 << 20, Duration.ofMinutes(1));
+    splitAt(MIDDLE_HASH);
+    processEvent(KEPT_KEY, "in the parent");
+
+    assertThatThrownBy(() -> awaitResult(waitingFetch))
+        .hasMessageContaining("partition 1 was split from partition 0");
+    assertThat(fetchValues(manual.withAssignedPartitions(id -> id == CHILD), 0, cursor))
+        .containsExactly("in the parent");
+  }
+
+  @Test
+  void subscriptionThatIsCreatedAgainIsHeldAgain() {
+    startsConsumer = false;
+    startCluster();
+    processEvent(MOVED_KEY, "before");
+    splitAt(MIDDLE_HASH);
+    processEvent(MOVED_KEY, "after");
+    ManualConsumer<String> manual =
+        client.getManualConsumer(LOG, "again").withAssignedPartitions(id -> id == CHILD);
+    Cursor parentCursor = awaitResult(manual.claimPartition(0));
+    EmitBatch<String> batch = awaitResult(manual.fetchEmits(0, parentCursor, 1, Duration.ZERO));
+    awaitResult(manual.acknowledgeEmits(0, batch.getNextCursor()));
+    assertThat(fetchValues(manual, CHILD, awaitResult(manual.claimPartition(CHILD))))
+        .containsExactly("after");
+
+    awaitResult(client.getAdmin().deleteSubscription(LOG.name(), "again"));
+    awaitResult(manual.claimPartition(0));
+
+    assertThat(fetchValues(manual, CHILD, awaitResult(manual.claimPartition(CHILD)))).isEmpty();
   }
 
   @Test
@@ -307,6 +345,20 @@ final class SplitTest extends SplitScenario {
   }
 
   @Test
+  void nodesStayReadyWhileTheChildHasNoLeader() {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    var _ = client.getClusterAdmin().startSplit(MIDDLE_HASH);
+
+    waitUntil(
+        "the child has a leader",
+        () -> {
+          assertThat(cluster.getNodes()).allMatch(SimulatedNode::isReady);
+          return cluster.findLeader(CHILD).isPresent();
+        });
+  }
+
+  @Test
   void repeatedCommandStartsOneSplit() {
     startCluster();
     startSplit(MIDDLE_HASH);
@@ -327,6 +379,14 @@ final class SplitTest extends SplitScenario {
     assertThatThrownBy(
             () -> awaitResult(client.getClusterAdmin().splitPartition(0, Duration.ofMinutes(1))))
         .hasMessageContaining("cannot split partition 0: of its replicas");
+  }
+
+  private List<String> fetchValues(ManualConsumer<String> manual, int partition, Cursor cursor) {
+    return awaitResult(manual.fetchEmits(partition, cursor, 1 << 20, Duration.ofSeconds(2)))
+        .emits()
+        .stream()
+        .map(emit -> emit.value())
+        .toList();
   }
 
   private void limitBatchBytes(int fullEntryBytes, int maxBlockBytes) {

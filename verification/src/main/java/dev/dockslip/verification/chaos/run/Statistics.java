@@ -92,6 +92,17 @@ public final class Statistics {
             .mapToLong(input -> findAcknowledgementTimeUs(input) - input.submitUs()));
   }
 
+  /**
+   * Returns the longest latency of the inputs of {@code load} that were due in {@code interval}.
+   */
+  public long computeMaxLatencyMs(String load, Interval interval) {
+    return history.inputs().parallelStream()
+        .filter(input -> input.source().name().equals(load) && interval.contains(input.submitUs()))
+        .mapToLong(input -> Math.ceilDiv(findAcknowledgementTimeUs(input) - input.submitUs(), 1000))
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the p99 time from due time to delivery, for the timers due in {@code interval}. */
   public long computeTimerLatenessP99Ms(Interval interval) {
     return findP99Ms(

@@ -34,6 +34,7 @@ public enum Scenario {
   OVERLOAD,
   REBALANCE,
   ROLLING_RESTART,
+  SPLIT,
   INTERFACES,
   OPERATOR,
   POISON,
@@ -68,7 +69,9 @@ public enum Scenario {
       run.setFinalMeasurement(new MemoryCheck(run, cluster)::compareMemory);
       return run.checkCluster(
           new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
-          this == INTERFACES || settings.usesAllInterfaces()
+          this == INTERFACES
+                  || (this == SPLIT && !settings.isShort())
+                  || settings.usesAllInterfaces()
               ? cluster.getNodes().stream().map(LocalNode::getHttpUrl).toList()
               : List.of(),
           this == OPERATOR || settings.usesOperatorCommands(),
@@ -95,6 +98,7 @@ public enum Scenario {
       case OVERLOAD -> new Overload(context).runScenario();
       case REBALANCE -> new MembershipChanges(context).runRebalanceScenario();
       case ROLLING_RESTART -> new MembershipChanges(context).runRollingRestartScenario();
+      case SPLIT -> new PartitionSplits(context).runScenario();
       case INTERFACES -> new InterfaceFaults(context).runScenario();
       case OPERATOR -> new OperatorFaults(context).runScenario();
       case POISON -> new PoisonInputs(context).runScenario();

@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
+import dev.dockslip.engine.control.SplitSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,6 +72,21 @@ public record ClusterConfiguration(
         partitionIds,
         nodeSettings,
         settings,
+        networkSettings,
+        workerSettings,
+        maxDiskLatencyMillis,
+        snapshotChunkBytes);
+  }
+
+  public ClusterConfiguration withSplits(SplitSettings settings) {
+    return new ClusterConfiguration(
+        nodeCount,
+        joiningNodeCount,
+        clusterSettings.withSplits(settings),
+        replicaCount,
+        partitionIds,
+        nodeSettings,
+        logSettings,
         networkSettings,
         workerSettings,
         maxDiskLatencyMillis,

@@ -91,6 +91,11 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
     }
 
     @Override
+    public long estimateStoredBytes() {
+      return store.estimateStoredBytes();
+    }
+
+    @Override
     public KeyHasher getKeyHasher() {
       return store.getKeyHasher();
     }

@@ -411,7 +411,7 @@ public final class SimulatedNode {
                 clusterSettings.deadNodeTimeout(),
                 clusterSettings.rebalanceDelay(),
                 maxFormatVersion,
-                clusterSettings.allowsSplits()),
+                clusterSettings.splits()),
             environment);
     node = newNode;
     newNode.start();
