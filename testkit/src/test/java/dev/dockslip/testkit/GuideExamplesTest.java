@@ -65,14 +65,18 @@ class GuideExamplesTest {
 
   @Test
   void guideShowsTheseExamples() throws IOException {
-    Path directory = Path.of("src/test/java/dev/dockslip/testkit");
-    String source =
-        Files.readString(directory.resolve("GuideExamplesTest.java"))
-            + Files.readString(directory.resolve("OrderApplication.java"));
+    assertPageQuotesSources("testkit.md", "GuideExamplesTest.java", "OrderApplication.java");
+  }
+
+  static void assertPageQuotesSources(String page, String... sourceFiles) throws IOException {
+    StringBuilder source = new StringBuilder();
+    for (String file : sourceFiles) {
+      source.append(Files.readString(Path.of("src/test/java/dev/dockslip/testkit", file)));
+    }
 
     assertThat(
             Pattern.compile("(?s)```java\n(.*?)```")
-                .matcher(Files.readString(Path.of("../docs/testkit.md")))
+                .matcher(Files.readString(Path.of("../docs", page)))
                 .results())
         .isNotEmpty()
         .allSatisfy(block -> assertThat(source).containsIgnoringWhitespaces(block.group(1)));
