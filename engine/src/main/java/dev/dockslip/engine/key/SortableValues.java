@@ -21,7 +21,7 @@ public final class SortableValues {
 
   private SortableValues() {}
 
-  /** Converts the result of {@link Attribute#encodeValue}. */
+  /** Converts the result of {@code Attribute.encodeValue}. */
   public static byte[] encodeValue(byte[] stored) {
     if (stored[0] != '"') {
       return new ByteWriter()
