@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.examples.freight.ShipmentUpdate;
+import dev.dockslip.kafka.local.LocalBroker;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalNode;
@@ -17,18 +18,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.admin.AdminClient;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
-import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +52,8 @@ class KafkaFaultTest {
   private final KafkaFixture fixture;
   private final List<ChildProcess> connectors = new ArrayList<>();
   private final Map<String, Long> updateCounts = new HashMap<>();
+  private final Set<String> emitIds = new HashSet<>();
+  private final Set<String> repeatableEmitIds = new HashSet<>();
   private final AtomicLong roundCount = new AtomicLong();
   private final AtomicBoolean isSending = new AtomicBoolean(true);
   private KafkaConsumer<byte[], byte[]> reader;
@@ -85,8 +89,8 @@ class KafkaFaultTest {
     checkUpdatesUpTo(roundCount.get() + 10);
     leader.start();
 
-    restartBroker();
-    checkUpdatesUpTo(roundCount.get() + 10);
+    fixture.broker.restart();
+    checkUpdatesAfterBrokerRestart(roundCount.get() + 10);
 
     ChildProcess superseded = connectors.getLast();
     superseded.pause();
@@ -112,24 +116,42 @@ class KafkaFaultTest {
                     .isEqualTo(fixture.readEventCount(key)));
   }
 
-  /**
-   * Kills the broker at any point of a transaction except between its decision and its markers.
-   * Kafka can lose those markers, and the sink then stops, as {@link TransactionWriterTest} checks.
-   */
-  private void restartBroker() throws InterruptedException {
-    connectors.getLast().pause();
-    try (AdminClient admin = fixture.broker.getClients().createAdmin()) {
-      var decided =
-          new ListTransactionsOptions()
-              .filterStates(
-                  List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
-      while (!KafkaRequests.awaitResult(admin.listTransactions(decided).all()).isEmpty()) {
-        Thread.sleep(10);
+  /** A killed broker can complete a transaction without markers, which must stop the sink. */
+  private void checkUpdatesAfterBrokerRestart(long round) throws Exception {
+    try {
+      checkUpdatesUpTo(round);
+    } catch (IllegalStateException exit) {
+      assertThat(exit).hasMessageContaining("without its markers");
+      followAbortProcedure();
+      checkUpdatesUpTo(round);
+    }
+  }
+
+  /** Takes the steps of the manual, after which the emits written so far may be repeated. */
+  private void followAbortProcedure() throws Exception {
+    var cursorPartition = new TopicPartition("dockslip-cursors", 0);
+    for (TopicPartition partition : LocalBroker.listPartitions(OUTPUT_TOPIC, PARTITION_COUNT)) {
+      fixture.abortOpenTransaction(partition);
+    }
+    if (!fixture.abortOpenTransaction(cursorPartition)) {
+      String transactionalId =
+          "dockslip/%s/%s/updates"
+              .formatted(fixture.client.getPlacement().clusterId(), OUTPUT_TOPIC);
+      try (var producer = fixture.broker.getClients().createProducer(null)) {
+        producer
+            .send(
+                new ProducerRecord<>(
+                    cursorPartition.topic(), 0, transactionalId.getBytes(UTF_8), null))
+            .get();
       }
     }
-    fixture.broker.close();
-    connectors.getLast().resume();
-    fixture.broker.restart();
+    var endOffsets = reader.endOffsets(reader.assignment());
+    while (endOffsets.keySet().stream()
+        .anyMatch(partition -> reader.position(partition) < endOffsets.get(partition))) {
+      checkNextUpdates();
+    }
+    repeatableEmitIds.addAll(emitIds);
+    startConnector();
   }
 
   private void startConnector() throws IOException {
@@ -188,14 +210,20 @@ class KafkaFaultTest {
   private void checkUpdatesUpTo(long round) {
     while (updateCounts.size() < KEY_COUNT || Collections.min(updateCounts.values()) < round) {
       connectors.getLast().checkAlive("connector");
-      for (ConsumerRecord<byte[], byte[]> record : reader.poll(Duration.ofMillis(100))) {
-        String key = new String(record.key(), UTF_8);
-        if (key.startsWith(KEY_PREFIX)) {
-          long count = updateCounts.merge(key, 1L, Long::sum);
-          ShipmentUpdate update = KafkaFixture.decodeUpdate(record);
-          assertThat(update.eventCount()).as(key).isEqualTo(count);
-          assertThat(update.sourceId()).as(key).isEqualTo(Long.toString(count));
-        }
+      checkNextUpdates();
+    }
+  }
+
+  private void checkNextUpdates() {
+    for (ConsumerRecord<byte[], byte[]> record : reader.poll(Duration.ofMillis(100))) {
+      String key = new String(record.key(), UTF_8);
+      String emitId = new String(record.headers().lastHeader("dockslip-emit").value(), UTF_8);
+      if (key.startsWith(KEY_PREFIX) && !repeatableEmitIds.remove(emitId)) {
+        emitIds.add(emitId);
+        long count = updateCounts.merge(key, 1L, Long::sum);
+        ShipmentUpdate update = KafkaFixture.decodeUpdate(record);
+        assertThat(update.eventCount()).as(key).isEqualTo(count);
+        assertThat(update.sourceId()).as(key).isEqualTo(Long.toString(count));
       }
     }
   }

@@ -20,12 +20,15 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -135,6 +138,28 @@ final class KafkaFixture implements AutoCloseable {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     admin.incrementalAlterConfigs(Map.of(resource, operations)).all().get();
     waitUntil(() -> readTopicSettings(topic).entrySet().containsAll(settings.entrySet()));
+  }
+
+  /** Does what {@code kafka-transactions.sh abort} does, and returns whether one was open. */
+  boolean abortOpenTransaction(TopicPartition partition) throws Exception {
+    for (ProducerState state :
+        admin
+            .describeProducers(List.of(partition))
+            .partitionResult(partition)
+            .get()
+            .activeProducers()) {
+      if (state.currentTransactionStartOffset().isPresent()) {
+        var transaction =
+            new AbortTransactionSpec(
+                partition,
+                state.producerId(),
+                (short) state.producerEpoch(),
+                state.coordinatorEpoch().orElse(0));
+        admin.abortTransaction(transaction).all().get();
+        return true;
+      }
+    }
+    return false;
   }
 
   Map<String, String> readTopicSettings(String topic) {

@@ -25,7 +25,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -36,7 +35,6 @@ import org.apache.kafka.clients.admin.ListPartitionReassignmentsOptions;
 import org.apache.kafka.clients.admin.ListPartitionReassignmentsResult;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.PartitionReassignment;
-import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -119,7 +117,7 @@ class TransactionWriterTest {
       assertThatThrownBy(writer::claimSink)
           .hasMessageContainingAll("without its markers", topic + "-0=0");
     }
-    abortOpenTransaction();
+    assertThat(fixture.abortOpenTransaction(new TopicPartition(topic, 0))).isTrue();
     try (TransactionWriter writer = createWriter(topic + "-cursors")) {
       writer.claimSink();
       writer.writeBatches(List.of(createBatch(1, "one"), createBatch(2, "two")));
@@ -128,29 +126,6 @@ class TransactionWriterTest {
     assertThat(fixture.readValuesUntil(topic, "two"))
         .as("committed values")
         .containsExactly("one", "two");
-  }
-
-  /** Does what the error's {@code kafka-transactions.sh abort} does. */
-  private void abortOpenTransaction() throws Exception {
-    var partition = new TopicPartition(topic, 0);
-    ProducerState state =
-        fixture
-            .admin
-            .describeProducers(List.of(partition))
-            .partitionResult(partition)
-            .get()
-            .activeProducers()
-            .getFirst();
-    fixture
-        .admin
-        .abortTransaction(
-            new AbortTransactionSpec(
-                partition,
-                state.producerId(),
-                (short) state.producerEpoch(),
-                state.coordinatorEpoch().orElse(0)))
-        .all()
-        .get();
   }
 
   @Test
