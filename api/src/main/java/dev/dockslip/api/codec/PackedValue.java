@@ -47,7 +47,8 @@ record PackedValue(int version, TokenBuffer tokens) {
    * Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s and
    * {@link MarkedJson.Origin}s.
    */
-  static TokenBuffer readMarkedTokens(PackedReader reader) {
+  static TokenBuffer readMarkedTokens(byte[] bytes) {
+    PackedReader reader = new PackedReader(bytes);
     readVersion(reader);
     TokenBuffer tokens = new TokenBuffer(/* hasNativeIds= */ true);
     PackedSchema.readSchema(reader, 0).copyValue(reader, tokens);

@@ -124,21 +124,6 @@ public final class VersionedCodec<T> implements Codec<T> {
     return decodeBytes(bytes, /* isStored= */ true);
   }
 
-  /** Returns whether {@code object} is {@code value} or, with the default codec, a part of it. */
-  @SuppressWarnings("ReferenceEquality")
-  public boolean containsObject(T value, Object object) {
-    return value == object
-        || (stateJson != null && ObjectTrees.containsObject(stateJson, value, object));
-  }
-
-  @Nullable JsonCodec<T> findStateJson() {
-    return stateJson;
-  }
-
-  int getVersion() {
-    return version;
-  }
-
   private T decodeBytes(byte[] bytes, boolean isStored) {
     T value = stateJson == null ? null : stateJson.getPackedCodec().unpackFields(bytes, version);
     if (value != null) {
@@ -174,9 +159,7 @@ public final class VersionedCodec<T> implements Codec<T> {
       return decodeContent(packed.toJson(), /* isMarked= */ true);
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
-    return value == null
-        ? stateJson.decodeTokens(PackedValue.readMarkedTokens(new PackedReader(bytes)))
-        : value;
+    return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
   }
 
   /** The exception reports an ambiguity, and a handler cannot catch it. */

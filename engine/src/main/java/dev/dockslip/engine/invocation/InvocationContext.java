@@ -435,7 +435,6 @@ public final class InvocationContext implements Context {
   public void deleteKey() {
     guard.checkActive();
     data.clear();
-    StateViews.clearSlots(guard, _ -> true);
     effects.isKeyDeleted = true;
   }
 
