@@ -33,6 +33,37 @@ reverse.
 The setting is `other-jars`, not `previous-jars`, because an old node can take over from a new one in
 the middle of a rollout, and then needs the newer jar.
 
+## Deploying by one command
+
+A trial user edited every node's file and restarted it up to three times per release, and could not see which jar a node ran.
+The options were compared by argument, and only the chosen ones were built.
+
+| where the jars live | |
+| --- | --- |
+| In the control group's log | Each command there is a whole placement, and only three nodes have it |
+| In the archive | Not every cluster has one. It would let a restore find its jar, which is still missing |
+| Pushed by the command to every node | 60 uploads from a laptop, and a node that was down still needs another way |
+| **Named in the placement, and pulled from peers** | One path serves a rollout, a new node and a damaged copy. The hash is the name, so each copy is verified |
+
+| how a node switches | |
+| --- | --- |
+| A restart of its process | Needs a supervisor, and a cold JVM per release |
+| Swapping the handlers under a running leader | Streams, call queues and key types are set up at the election, and each would need an update path |
+| **A restart of the leader within its term** | A split's cutover does that already, including the wait for attempts, so no at-most-once call becomes unknown |
+
+Rollouts by hand need an extra round, so that old nodes know the new jar before they take over its calls. Here a node sends the placement
+on every link before it runs the new version, so whoever has such an entry also has the deployment. A node that lacks the jar counts
+as stalled, and hands its partitions on.
+
+The first version let a leader that still waited for a call accept messages. `LiveDeploymentTest` then sent one to a key type that only the
+new version had, and that key paused. Messages now wait for their receiver's switch.
+
+The check runs on a node, because only nodes have the application's properties. A plain replay was useless for it: a new state field made all
+196 of the trial's keys differ, and so does any record of a version before the last. So both versions replay each record, added JSON
+properties are ignored, and a difference does not end the replay, since a later record may fail.
+
+The command holds all policy, and the control group only compares a sequence number. A command that is killed leaves at most a loaded, unused candidate.
+
 ## One rate limit for the cluster
 
 | design | a single busy partition gets | live calls before another node's backlog |

@@ -46,6 +46,10 @@ public final class ClusterAdmin {
         statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
   }
 
+  public DeploymentAdmin getDeploymentAdmin() {
+    return new DeploymentAdmin(router, this);
+  }
+
   /** Returns each service's calls, added up over the nodes that answer within two seconds. */
   public CompletableFuture<List<ServiceSample>> listServices() {
     return queryNodes(
@@ -181,8 +185,7 @@ public final class ClusterAdmin {
   /**
    * Repeats a command to the control group, with the latest placement version that it has reported.
    */
-  private CompletableFuture<Void> sendCommand(
-      String description, LongFunction<Request> requestFactory) {
+  CompletableFuture<Void> sendCommand(String description, LongFunction<Request> requestFactory) {
     AtomicLong knownVersion = new AtomicLong(router.getPlacement().version());
     CompletableFuture<Response> answer =
         loop.startOperation(
@@ -279,7 +282,7 @@ public final class ClusterAdmin {
         });
   }
 
-  private void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
+  void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {
     attempt.run();
     loop.addActivity(
         new ClientLoop.Activity() {

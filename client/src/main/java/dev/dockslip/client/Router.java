@@ -145,6 +145,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     }
   }
 
+  boolean isLinkReady(int nodeId) {
+    NodeLink link = linksByNodeId.get(nodeId);
+    return link != null && link.isReady();
+  }
+
   void addObserver(NodeObserver observer) {
     observers.add(observer);
   }

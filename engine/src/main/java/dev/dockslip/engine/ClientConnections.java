@@ -3,6 +3,7 @@ package dev.dockslip.engine;
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.protocol.MalformedDataException;
@@ -18,6 +19,7 @@ import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,8 @@ final class ClientConnections implements ConnectionListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnections.class);
 
   private final int nodeId;
-  private final Application application;
+  private final Supplier<Application> application;
+  private final Deployments deployments;
   private final LocalPartitions partitions;
   private final ControlPlane controlPlane;
   private final RecoveryCoordinator recovery;
@@ -37,7 +40,8 @@ final class ClientConnections implements ConnectionListener {
 
   ClientConnections(
       int nodeId,
-      Application application,
+      Supplier<Application> application,
+      Deployments deployments,
       LocalPartitions partitions,
       ControlPlane controlPlane,
       RecoveryCoordinator recovery,
@@ -47,6 +51,7 @@ final class ClientConnections implements ConnectionListener {
     this.callScheduler = callScheduler;
     this.nodeId = nodeId;
     this.application = application;
+    this.deployments = deployments;
     this.partitions = partitions;
     this.controlPlane = controlPlane;
     this.recovery = recovery;
@@ -87,7 +92,7 @@ final class ClientConnections implements ConnectionListener {
       }
       switch (request) {
         case Request.ToPartition partitionRequest -> {
-          Response.Failure refusal = DeletionGuard.findRefusal(application, request);
+          Response.Failure refusal = DeletionGuard.findRefusal(application.get(), request);
           if (refusal == null) {
             partitions.routeRequest(caller, partitionRequest, bytes.length);
           } else {
@@ -103,6 +108,10 @@ final class ClientConnections implements ConnectionListener {
             controlPlane.setMemberState(command, caller::respond);
         case Request.SplitPartition command ->
             controlPlane.splitPartition(command, caller::respond);
+        case Request.SetDeployment command -> controlPlane.setDeployment(command, caller::respond);
+        case Request.UploadBundle upload -> deployments.handleUpload(upload, caller::respond);
+        case Request.CheckVersion check -> deployments.handleCheck(check, caller::respond);
+        case Request.GetApplicationStatus _ -> caller.respond(deployments.getStatus());
         case Request.Recover command -> recovery.handleRequest(command, caller::respond);
         case Request.SkipArchiveCheck _ -> caller.respond(recovery.skipArchiveCheck());
         case Request.GetServices _ ->
@@ -110,7 +119,7 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetMetadata _ -> caller.respond(getMetadata());
         case Request.WatchPreviews watch ->
             caller.respond(
-                application.outputs().containsKey(watch.output())
+                application.get().outputs().containsKey(watch.output())
                     ? previews.updateWatch(session, watch)
                     : new Response.Failure(
                         ErrorCode.INVALID_REQUEST,
@@ -150,6 +159,13 @@ final class ClientConnections implements ConnectionListener {
     }
   }
 
+  /** Tells all clients the key types and outputs of a new application. */
+  void announceApplication() {
+    if (!sessions.isEmpty()) {
+      notifyClients(getMetadata());
+    }
+  }
+
   void notifyClients(Response notification) {
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, notification));
     sessions.values().forEach(session -> session.sendFrame(frame));
@@ -174,7 +190,7 @@ final class ClientConnections implements ConnectionListener {
         nodeId,
         partitions.getPlacement().withoutPendingPartitions(),
         partitions.listLeaders(),
-        List.copyOf(application.keyTypes().keySet()),
-        List.copyOf(application.outputs().keySet()));
+        List.copyOf(application.get().keyTypes().keySet()),
+        List.copyOf(application.get().outputs().keySet()));
   }
 }

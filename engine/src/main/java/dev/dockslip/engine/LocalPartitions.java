@@ -101,6 +101,10 @@ final class LocalPartitions {
     }
   }
 
+  boolean haveLeadersSwitched() {
+    return partitions.values().stream().noneMatch(Partition::hasOutdatedLeader);
+  }
+
   /** Returns whether each partition has a leader that serves, unless it is moving or pending. */
   boolean areReady() {
     return partitions.entrySet().stream()

@@ -9,6 +9,7 @@ import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.EntryChanges;
 import dev.dockslip.engine.journal.PartitionHeader;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member of a cluster. Every method is called on the environment's event loop.
@@ -52,7 +54,8 @@ public final class Node {
   private final Placement configuredPlacement;
   private final NodeSettings settings;
   private final MemoryBudgets memoryBudgets;
-  private final Application application;
+  private final NodeApplication application;
+  private final Deployments deployments;
   private final NodeEnvironment environment;
   private final ReplicationHost replication;
   private final ControlPlane controlPlane;
@@ -85,14 +88,13 @@ public final class Node {
   public Node(
       int nodeId,
       Placement configuredPlacement,
-      Application application,
+      Application configuredApplication,
       NodeSettings settings,
       ClusterSettings clusterSettings,
       NodeEnvironment environment) {
     this.nodeId = nodeId;
     this.configuredPlacement = configuredPlacement;
     this.settings = settings;
-    this.application = application;
     this.environment = environment;
     memoryBudgets = new MemoryBudgets(settings.maxBufferBytes());
     replication =
@@ -130,7 +132,7 @@ public final class Node {
             environment.eventLoop().getNanoTime());
     callScheduler =
         new CallScheduler(
-            application,
+            configuredApplication,
             new NodePermitNetwork(partitions, replication),
             environment.eventLoop(),
             environment.serviceTransport(),
@@ -142,10 +144,26 @@ public final class Node {
     recovery = new RecoveryCoordinator(replication, environment);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
+    application =
+        new NodeApplication(
+            nodeId,
+            configuredApplication,
+            replication,
+            partitions,
+            callScheduler,
+            previews,
+            this::announceApplication);
+    deployments =
+        new Deployments(
+            configuredApplication,
+            environment.applicationStore(),
+            application,
+            environment.eventLoop());
     clients =
         new ClientConnections(
             nodeId,
-            application,
+            application::getLatest,
+            deployments,
             partitions,
             controlPlane,
             recovery,
@@ -162,7 +180,8 @@ public final class Node {
             archivedIntents,
             environment.eventLoop(),
             shortages,
-            shutdown);
+            shutdown,
+            deployments);
     checkpointExecutor =
         new SerialExecutor(environment.backgroundExecutor(), environment.fatalErrorHandler());
   }
@@ -189,6 +208,7 @@ public final class Node {
    */
   public boolean isReady() {
     return replication.isCaughtUp()
+        && application.getInvocations() != null
         && partitions.areReady()
         && !partitions.getPlacement().isRemoved(nodeId);
   }
@@ -205,6 +225,16 @@ public final class Node {
 
   public List<ServiceSample> sampleServices() {
     return callScheduler.sampleServices();
+  }
+
+  /** Returns the application that the node runs, or null while it lacks it. Thread-safe. */
+  public @Nullable Application getApplication() {
+    InvocationEnvironment invocations = application.getInvocations();
+    return invocations == null ? null : invocations.application();
+  }
+
+  public Deployments getDeployments() {
+    return deployments;
   }
 
   public GracefulShutdown getShutdown() {
@@ -231,9 +261,14 @@ public final class Node {
     archivedIntents.tick(nowNanos, partitions.getPlacement());
     backgroundBudget.tick(nowNanos);
     callScheduler.tick();
+    deployments.tick(nowNanos);
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos, shortages::findLowDiskIds);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);
+  }
+
+  private void announceApplication() {
+    clients.announceApplication();
   }
 
   private ArchivedIntentGate createArchivedIntentGate() {
@@ -261,7 +296,6 @@ public final class Node {
   }
 
   private NodeServices createServices() {
-    Placement placement = partitions.getPlacement();
     return new NodeServices(
         nodeId,
         partitions::getPlacement,
@@ -274,7 +308,7 @@ public final class Node {
         backgroundBudget,
         admissionPermits,
         scanPermits,
-        new InvocationEnvironment(placement.clusterId(), application, previews),
+        application::getInvocations,
         callScheduler,
         archivedIntents::submitCall,
         metrics,
@@ -310,6 +344,7 @@ public final class Node {
       controlPlane.onPlacementChanged(newPlacement);
       Placement previous = partitions.getPlacement();
       partitions.setPlacement(newPlacement.withAddressesOf(configuredPlacement));
+      deployments.setDeployment(newPlacement.deployment());
       clients.announceSplits(previous);
       clients.notifyClients(new Response.PlacementChanged(newPlacement.version()));
     }

@@ -2,6 +2,7 @@ package dev.dockslip.engine;
 
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.partition.PartitionEnvironment;
+import dev.dockslip.engine.spi.ApplicationStore;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.protocol.message.Response;
@@ -44,6 +45,7 @@ public record NodeEnvironment(
     Executor scanExecutor,
     WorkerScheduler workerScheduler,
     ServiceTransport serviceTransport,
+    ApplicationStore applicationStore,
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
     Supplier<Optional<Response.DiskUsage>> diskUsage,
@@ -62,6 +64,7 @@ public record NodeEnvironment(
       Executor scanExecutor,
       WorkerScheduler workerScheduler,
       ServiceTransport serviceTransport,
+      ApplicationStore applicationStore,
       Supplier<Set<Shortage>> shortages,
       LongSupplier maxRowBytes,
       @Nullable LogArchive archive,
@@ -77,6 +80,7 @@ public record NodeEnvironment(
         scanExecutor,
         workerScheduler,
         serviceTransport,
+        applicationStore,
         shortages,
         maxRowBytes,
         Optional::empty,

@@ -3,12 +3,14 @@ package dev.dockslip.engine;
 import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.message.BundleMessage;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.PermitMessage;
@@ -29,7 +31,8 @@ record PeerMessages(
     ArchivedIntentGate archivedIntents,
     EventLoop eventLoop,
     ShortageReports shortages,
-    GracefulShutdown shutdown) {
+    GracefulShutdown shutdown,
+    Deployments deployments) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
   void handleMessage(int peerId, byte[] bytes) {
     Frame frame = FrameCodec.decode(bytes);
@@ -49,6 +52,8 @@ record PeerMessages(
       if (target != null) {
         target.handleSplitMessage(peerId, message);
       }
+    } else if (frame.message() instanceof BundleMessage message) {
+      deployments.handleMessage(peerId, message);
     } else if (frame.message() instanceof PermitMessage message) {
       callScheduler.handlePermitMessage(peerId, message);
     } else if (frame.message() instanceof RecoveryMessage message) {

@@ -44,7 +44,8 @@ public record Placement(
     int formatVersion,
     List<Member> members,
     List<Partition> partitions,
-    Partition controlGroup) {
+    Partition controlGroup,
+    Deployment deployment) {
   /** The timeline of a cluster until its first recovery or restore, and of earlier formats. */
   public static final long FOUNDING_TIMELINE_ID = 0;
 
@@ -59,6 +60,26 @@ public record Placement(
 
   public Placement {
     partitions = partitions instanceof PartitionList ? partitions : new PartitionList(partitions);
+  }
+
+  /** Creates a placement without a deployment. */
+  public Placement(
+      UUID clusterId,
+      long timelineId,
+      long version,
+      int formatVersion,
+      List<Member> members,
+      List<Partition> partitions,
+      Partition controlGroup) {
+    this(
+        clusterId,
+        timelineId,
+        version,
+        formatVersion,
+        members,
+        partitions,
+        controlGroup,
+        Deployment.NONE);
   }
 
   /** Creates a placement of the founding timeline. */
@@ -520,7 +541,14 @@ public record Placement(
 
   private Placement withPartitions(List<Partition> newPartitions) {
     return new Placement(
-        clusterId, timelineId, version, formatVersion, members, newPartitions, controlGroup);
+        clusterId,
+        timelineId,
+        version,
+        formatVersion,
+        members,
+        newPartitions,
+        controlGroup,
+        deployment);
   }
 
   /** Returns the partition with {@code id}, or null if there is none. */
@@ -563,12 +591,31 @@ public record Placement(
 
   public Placement withVersion(long newVersion) {
     return new Placement(
-        clusterId, timelineId, newVersion, formatVersion, members, partitions, controlGroup);
+        clusterId,
+        timelineId,
+        newVersion,
+        formatVersion,
+        members,
+        partitions,
+        controlGroup,
+        deployment);
+  }
+
+  public Placement withDeployment(Deployment newDeployment) {
+    return new Placement(
+        clusterId,
+        timelineId,
+        version,
+        formatVersion,
+        members,
+        partitions,
+        controlGroup,
+        newDeployment);
   }
 
   public Placement withTimelineId(long newId) {
     return new Placement(
-        clusterId, newId, version, formatVersion, members, partitions, controlGroup);
+        clusterId, newId, version, formatVersion, members, partitions, controlGroup, deployment);
   }
 
   /** Returns this placement with {@code mapper} applied to each partition and the control group. */
@@ -580,7 +627,8 @@ public record Placement(
         formatVersion,
         members,
         partitions.stream().map(mapper).toList(),
-        mapper.apply(controlGroup));
+        mapper.apply(controlGroup),
+        deployment);
   }
 
   /** Returns this placement with the addresses that {@code other} has for the same members. */
@@ -598,7 +646,8 @@ public record Placement(
         formatVersion,
         List.copyOf(updated),
         partitions,
-        controlGroup);
+        controlGroup,
+        deployment);
   }
 
   private static List<Integer> interleaveZones(List<Member> members) {

@@ -5,6 +5,7 @@ import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.archive.upload.NodeArchive;
 import dev.dockslip.archive.upload.UploadEnvironment;
+import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.netty.BufferBudget;
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
@@ -20,6 +21,7 @@ import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.deployment.JarStore;
 import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
@@ -48,6 +50,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,7 @@ public final class DockslipServer implements AutoCloseable {
   /** Also the time in which clients learn of the last handover. */
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(100);
 
+  private static final Duration LOAD_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int LOG_THREAD_COUNT = 2;
   private static final int ARCHIVE_THREAD_COUNT = 8;
   private static final int ARCHIVE_ROW_THREAD_COUNT = 2;
@@ -96,6 +100,7 @@ public final class DockslipServer implements AutoCloseable {
   private final ShortageSampler shortageSampler;
   private final NodeMetrics metrics;
 
+  private volatile Supplier<@Nullable Application> applicationSupplier = () -> null;
   private volatile boolean isClosing;
 
   /** Whether the node can still commit, as it does during the handover of a shutdown. */
@@ -147,7 +152,7 @@ public final class DockslipServer implements AutoCloseable {
       ServerConfiguration configuration, Application application, InstantSource wallClock)
       throws IOException {
     new RestoreMarker(configuration.dataDirectory()).checkAbsent();
-    checkArchiveRequirement(configuration, application);
+    configuration.checkArchiveRequirement(application);
     DockslipServer server = new DockslipServer(configuration, wallClock);
     try {
       server.startNode(application);
@@ -178,28 +183,22 @@ public final class DockslipServer implements AutoCloseable {
     }
   }
 
-  private static void checkArchiveRequirement(
-      ServerConfiguration configuration, Application application) {
-    for (Application.ServiceBinding service : new ServiceBindings(application).listAll()) {
-      if (service.policy().requiresArchivedIntents() && configuration.archive() == null) {
-        throw new ConfigurationException(
-            "setting archive.uri is missing, and service '%s' requires archived intents"
-                .formatted(service.name()));
-      }
-    }
-  }
-
   private void startNode(Application application) throws IOException {
     CompletableFuture<?> warmUp = WarmUp.startFirstPass();
     closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
     NodeSecurity security = NodeSecurity.load(configuration);
     HttpApi httpApi =
-        new HttpApi(configuration.nodeId(), application, this::isReady, metrics, security);
+        new HttpApi(
+            configuration.nodeId(),
+            () -> applicationSupplier.get(),
+            this::isReady,
+            metrics,
+            security);
     closeActions.push(httpApi);
     closeActions.push(httpApi.listen(addresses.http()));
     NettyNetwork network = security.createPeerNetwork(eventLoop);
-    NodeEnvironment environment = createEnvironment(application, network);
+    NodeEnvironment environment = createEnvironment(application, network, httpApi.getConnection());
     Node node =
         callOnEventLoop(
             () -> {
@@ -222,6 +221,11 @@ public final class DockslipServer implements AutoCloseable {
     WarmUp.startFurtherPasses(() -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
     metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
+    // Clients would otherwise learn the key types of the configured version.
+    while (callOnEventLoop(() -> node.getDeployments().isLoadingLocally())) {
+      LockSupport.parkNanos(LOAD_POLL_INTERVAL.toNanos());
+    }
+    applicationSupplier = node::getApplication;
     closeActions.push(
         security
             .createClientNetwork(eventLoop)
@@ -241,7 +245,8 @@ public final class DockslipServer implements AutoCloseable {
         addresses.http());
   }
 
-  private NodeEnvironment createEnvironment(Application application, NettyNetwork network)
+  private NodeEnvironment createEnvironment(
+      Application application, NettyNetwork network, CompletableFuture<DockslipClient> client)
       throws IOException {
     LogStore log = openLog();
     RocksDbStateStore stateStore = dataDirectory.openStateStore();
@@ -284,6 +289,8 @@ public final class DockslipServer implements AutoCloseable {
         startThreadPool("scan", SCAN_THREAD_COUNT),
         scheduler,
         serviceTransport,
+        new JarStore(
+            configuration, application, serviceTransport, client, startThreadPool("jars", 1)),
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
         diskUsageSampler::getDiskUsage,

@@ -137,6 +137,8 @@ final class VirtualNode {
             backgroundBudget,
             settings.maxBufferBytes());
 
+    InvocationEnvironment invocations =
+        new InvocationEnvironment(PLACEMENT.clusterId(), application, previews);
     partition =
         new Partition(
             PARTITION,
@@ -153,7 +155,7 @@ final class VirtualNode {
                 backgroundBudget,
                 new AdmissionPermits(/* permitCount= */ 1),
                 new Semaphore(1),
-                new InvocationEnvironment(PLACEMENT.clusterId(), application, previews),
+                () -> invocations,
                 callScheduler,
                 callScheduler::submitCall,
                 metrics,

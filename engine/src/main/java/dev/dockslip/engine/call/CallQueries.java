@@ -129,7 +129,8 @@ public final class CallQueries {
         /* awaited= */ !call.isAsync(),
         call.startTime(),
         call.attempts().count(),
-        call.attempts().lastError());
+        call.attempts().lastError(),
+        call.origin().version());
   }
 
   /** Collects one page. A page token is the row key of the page's first call. */

@@ -96,7 +96,7 @@ public final class CallQueues {
       if (!context.application().services().containsKey(service)) {
         unknownServices.add(service);
         LOGGER.warn(
-            "Open calls to service '{}' wait, because application version {} lacks it; add the jar that has it to application.other-jars",
+            "Open calls to service '{}' wait, because application version {} lacks it; deploy the jar that has it, or add that to application.other-jars",
             service,
             context.application().version());
       }

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** The calls of all partitions that a node leads, by service. Runs on the event loop. */
@@ -22,7 +23,8 @@ public final class CallScheduler {
 
   private final PermitNetwork network;
   private final EventLoop eventLoop;
-  private final long maxTimeoutNanos;
+  private final Function<Application.ServiceBinding, ServiceQueue> queueFactory;
+  private long maxTimeoutNanos;
 
   /** Creates a scheduler whose responses take up to a quarter of {@code maxBufferBytes}. */
   public CallScheduler(
@@ -36,25 +38,23 @@ public final class CallScheduler {
     ResponseBudget.Pool responsePool = new ResponseBudget.Pool(maxBufferBytes / 4);
     this.network = network;
     this.eventLoop = eventLoop;
+    queueFactory =
+        service ->
+            new ServiceQueue(
+                service, network, eventLoop, transport, random, backgroundBudget, responsePool);
+    setApplication(application);
+  }
+
+  /** Applies the limits of {@code application}. Earlier services stay, for leaders that switch. */
+  public void setApplication(Application application) {
     maxTimeoutNanos =
         new ServiceBindings(application)
             .listAll().stream()
                 .mapToLong(service -> service.policy().timeout().toNanos())
-                .reduce(0, Math::max);
-    application
-        .services()
-        .forEach(
-            (name, service) ->
-                queues.put(
-                    name,
-                    new ServiceQueue(
-                        service,
-                        network,
-                        eventLoop,
-                        transport,
-                        random,
-                        backgroundBudget,
-                        responsePool)));
+                .reduce(maxTimeoutNanos, Math::max);
+    for (Application.ServiceBinding service : application.services().values()) {
+      queues.computeIfAbsent(service.name(), _ -> queueFactory.apply(service)).setService(service);
+    }
   }
 
   /** Starts the attempts of {@code call}, whose service the application must have. */

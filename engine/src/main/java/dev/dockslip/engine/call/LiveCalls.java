@@ -15,9 +15,9 @@ final class LiveCalls {
   /** Calls that are submitted within this fraction of the timeout count as one burst. */
   private static final int BURST_TIMEOUT_DIVISOR = 100;
 
-  private final int maxOldestCount;
-  private final int minTimeoutCount;
-  private final long timeoutNanos;
+  private int maxOldestCount;
+  private int minTimeoutCount;
+  private long timeoutNanos;
   private final ArrayDeque<PendingCall> calls = new ArrayDeque<>();
 
   /** The calls that arrived with one that has timed out. They are older than {@link #calls}. */
@@ -33,6 +33,11 @@ final class LiveCalls {
   private int burstCount;
 
   LiveCalls(ServicePolicy policy) {
+    setPolicy(policy);
+  }
+
+  void setPolicy(ServicePolicy policy) {
+    timeoutTimes.clear();
     maxOldestCount = Math.ceilDiv(policy.maxConcurrency(), 8);
     minTimeoutCount = Math.ceilDiv(policy.maxConcurrency(), 4);
     timeoutNanos = policy.timeout().toNanos();

@@ -18,7 +18,7 @@ final class PermitHolder {
   private static final long PIPELINE_INTERVAL_NANOS = PermitIssuer.BURST_NANOS / 4;
 
   private final String service;
-  private final double ratePerSecond;
+  private double ratePerSecond;
   private final boolean isBacklog;
   private final PermitNetwork network;
 
@@ -37,6 +37,11 @@ final class PermitHolder {
     this.ratePerSecond = service.policy().maxRatePerSecond();
     this.isBacklog = isBacklog;
     this.network = network;
+  }
+
+  void setRate(double newRatePerSecond) {
+    ratePerSecond = newRatePerSecond;
+    permitCount = 0;
   }
 
   /** Returns whether an attempt may start. Without a rate limit, it always may. */

@@ -33,30 +33,34 @@ final class ServiceLimiter {
   /** After this long, a failure says nothing about the service any more. */
   private static final long MAX_FAILURE_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private final Limit overallLimit;
-  private final Limit failingLimit;
-  private final Limit timedOutLimit;
-  private final int maxRestrictedCount;
+  private final Limit overallLimit = new Limit();
+  private final Limit failingLimit = new Limit();
+  private final Limit timedOutLimit = new Limit();
+  private int maxRestrictedCount;
 
   /** The slots that timed-out calls may use although other calls need them. */
-  private final int minTimedOutCount;
+  private int minTimedOutCount;
 
-  private final long restrictedIntervalNanos;
+  private long restrictedIntervalNanos;
   private long nextRestrictedNanos;
   private int restrictedCount;
   private long consecutiveFailureCount;
   private long lastFailureNanos;
 
   ServiceLimiter(ServicePolicy policy, long nowNanos) {
+    setPolicy(policy);
+    nextRestrictedNanos = nowNanos;
+  }
+
+  void setPolicy(ServicePolicy policy) {
     int slotCount = policy.maxConcurrency();
-    overallLimit = new Limit(slotCount);
-    failingLimit = new Limit(Math.ceilDiv(slotCount, 4));
-    timedOutLimit = new Limit(Math.ceilDiv(slotCount, 2));
+    overallLimit.setMaxSlotCount(slotCount);
+    failingLimit.setMaxSlotCount(Math.ceilDiv(slotCount, 4));
+    timedOutLimit.setMaxSlotCount(Math.ceilDiv(slotCount, 2));
     maxRestrictedCount = Math.max(1, slotCount - Math.ceilDiv(slotCount, 4));
     minTimedOutCount = Math.ceilDiv(slotCount, 16);
     restrictedIntervalNanos =
         policy.timeout().toNanos() / RAMP_TIMEOUT_DIVISOR / maxRestrictedCount;
-    nextRestrictedNanos = nowNanos;
   }
 
   /** Returns how many more attempts like that of {@code call} may start. */
@@ -158,15 +162,16 @@ final class ServiceLimiter {
   }
 
   private static final class Limit {
-    final int maxSlotCount;
+    int maxSlotCount;
     int slotCount;
     int usedSlotCount;
     boolean isProbing;
     long nextProbeNanos;
 
-    Limit(int maxSlotCount) {
-      this.maxSlotCount = maxSlotCount;
-      slotCount = maxSlotCount;
+    /** A limit that failures have lowered stays low. */
+    void setMaxSlotCount(int count) {
+      slotCount = slotCount == maxSlotCount && !isProbing ? count : Math.min(slotCount, count);
+      maxSlotCount = count;
     }
 
     /** {@code exemptCount} of the used slots do not count. */

@@ -66,7 +66,7 @@ final class ServiceQueue {
   /** Results that commit further apart than this no longer delay a handover or shutdown. */
   private static final long MAX_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private final Application.ServiceBinding service;
+  private Application.ServiceBinding service;
   private final ServiceLimiter limiter;
   private final BacklogAllowance backlogAllowance;
   private final PermitHolder livePermits;
@@ -140,6 +140,17 @@ final class ServiceQueue {
     nextWarningNanos = sweepNanos;
     tickNanos = sweepNanos;
     lastCommitNanos = sweepNanos - MAX_COMMIT_INTERVAL_NANOS;
+  }
+
+  /** Attempts in flight keep their slots, and count against the new limits. */
+  void setService(Application.ServiceBinding newService) {
+    if (!newService.policy().equals(service.policy())) {
+      limiter.setPolicy(newService.policy());
+      liveCalls.setPolicy(newService.policy());
+      livePermits.setRate(newService.policy().maxRatePerSecond());
+      backlogPermits.setRate(newService.policy().maxRatePerSecond());
+    }
+    service = newService;
   }
 
   void submitCall(PendingCall call) {

@@ -163,6 +163,13 @@ public final class ControlPlane {
     }
   }
 
+  /** Like {@link #setMemberState}, for a deployment. */
+  public void setDeployment(Request.SetDeployment request, Consumer<Response> responder) {
+    if (stateMachine == null || !stateMachine.setDeployment(request.deployment(), responder)) {
+      responder.accept(createRedirect());
+    }
+  }
+
   private Response createRedirect() {
     return new Response.Failure(
         ErrorCode.NOT_LEADER,

@@ -5,6 +5,7 @@ import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.PlacementFormat;
@@ -145,6 +146,35 @@ final class ControlStateMachine implements ReplicaListener {
     return true;
   }
 
+  /** Like {@link #setMemberState}, for a deployment. A repetition counts as applied. */
+  boolean setDeployment(Deployment next, Consumer<Response> responder) {
+    Placement placement = getPlacement();
+    long sequence = placement.deployment().sequence();
+    // A later sequence shows that another replica has taken over.
+    if (controller == null || commitAction != null || next.sequence() > sequence + 1) {
+      return false;
+    }
+    try {
+      next.checkVersions();
+    } catch (IllegalArgumentException refusal) {
+      responder.accept(
+          new Response.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(refusal.getMessage())));
+      return true;
+    }
+    if (next.equals(placement.deployment())) {
+      responder.accept(Response.CommandResult.APPLIED);
+    } else if (next.sequence() <= sequence) {
+      responder.accept(
+          new Response.Failure(
+              ErrorCode.CONFLICT, "another command has changed the deployment meanwhile"));
+    } else {
+      proposePlacement(
+          placement.withDeployment(next).withVersion(placement.version() + 1),
+          () -> responder.accept(Response.CommandResult.APPLIED));
+    }
+    return true;
+  }
+
   @Override
   public void onStoreOpened(PartitionStore newStore) {
     closeStore();
@@ -232,9 +262,12 @@ final class ControlStateMachine implements ReplicaListener {
   /** Returns the nodes that must act on a change. The others learn of it with their next ping. */
   private static Set<Integer> listAffectedNodes(Placement previous, Placement next) {
     Set<Integer> nodeIds = new TreeSet<>();
+    boolean hasNewDeployment = !next.deployment().equals(previous.deployment());
     Set<Placement.Member> previousMembers = new HashSet<>(previous.members());
     next.members().stream()
-        .filter(member -> !previousMembers.contains(member))
+        .filter(
+            member ->
+                !previousMembers.contains(member) || (hasNewDeployment && member.isEligible()))
         .forEach(member -> nodeIds.add(member.id()));
     for (Placement.Partition group : next.listGroups()) {
       if (group.origin() != null && previous.findPartitionById(group.id()) == null) {

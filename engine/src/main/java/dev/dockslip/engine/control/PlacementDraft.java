@@ -58,7 +58,8 @@ final class PlacementDraft {
             base.partitions().stream()
                 .map(group -> changedGroups.getOrDefault(group.id(), group))
                 .toList(),
-            changedGroups.getOrDefault(Placement.CONTROL_GROUP_ID, base.controlGroup()))
+            changedGroups.getOrDefault(Placement.CONTROL_GROUP_ID, base.controlGroup()),
+            base.deployment())
         .addPartitions(addedPartitions);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.history.LogScan;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
@@ -60,7 +61,8 @@ final class Leadership implements LeaderHost {
       PartitionEngine engine,
       Partition partition,
       NodeServices services,
-      SplitRole splitRole) {
+      SplitRole splitRole,
+      InvocationEnvironment invocations) {
     this.term = term;
     this.engine = engine;
     this.partition = partition;
@@ -71,6 +73,7 @@ final class Leadership implements LeaderHost {
     splits = splitRole.getSplits();
     callDrain = createCallDrain();
     partition.callDrain = callDrain;
+    partition.leaderInvocations = invocations;
     synchronizedRows =
         new SynchronizedRows(engine, journal, services.environment().fatalErrorHandler());
     leader =
@@ -78,7 +81,7 @@ final class Leadership implements LeaderHost {
             partition.getId(),
             splitRole.getOwnPlacement(),
             services.settings(),
-            services.invocations(),
+            invocations,
             this,
             journal);
     wereArchivedCallsSuspended = journal.getHeader().areArchivedCallsSuspended();
@@ -129,6 +132,7 @@ final class Leadership implements LeaderHost {
   void close() {
     isLeading = false;
     partition.callDrain = null;
+    partition.leaderInvocations = null;
     partition.splitDrain = null;
     services.leaderCount().decrementAndGet();
     leader.close();

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the partitions of a node share.
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
  * @param serialExecutor runs background tasks one at a time
  * @param leaderCount the partitions that this node serves
  * @param scanPermits one for each journal read that may run on this node
+ * @param invocations returns another object after a deployment, and null while the node lacks the
+ *     active application version; thread-safe
  * @param callSubmitter passes a committed call on to {@code callScheduler}; called on the event
  *     loop
  * @param peerSender sends a message to a node; called on the event loop
@@ -45,7 +48,7 @@ public record NodeServices(
     BackgroundBudget backgroundBudget,
     AdmissionPermits admissionPermits,
     Semaphore scanPermits,
-    InvocationEnvironment invocations,
+    Supplier<@Nullable InvocationEnvironment> invocations,
     CallScheduler callScheduler,
     Consumer<PendingCall> callSubmitter,
     EngineMetrics metrics,

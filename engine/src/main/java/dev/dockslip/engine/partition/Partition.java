@@ -1,5 +1,6 @@
 package dev.dockslip.engine.partition;
 
+import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
@@ -68,8 +69,11 @@ public final class Partition implements ReplicaListener {
   /** That of the current leadership, if there is one. */
   volatile @Nullable CallDrain callDrain;
 
-  /** Set while the leader waits for its calls, to cut over to a child. */
+  /** Set while the leader waits for its calls, to cut over to a child or to another application. */
   volatile @Nullable CallDrain splitDrain;
+
+  /** That of the current leadership, if there is one. */
+  volatile @Nullable InvocationEnvironment leaderInvocations;
 
   /** As of the last tick in which this replica led the child of a split. */
   volatile long indexOnAllVoters;
@@ -91,6 +95,7 @@ public final class Partition implements ReplicaListener {
   private boolean isElected;
   private boolean isServing;
   private boolean hasParent;
+  private boolean lackedApplication;
   private long nextReclamationNanos;
   private long maxDirtyBytes;
 
@@ -199,6 +204,11 @@ public final class Partition implements ReplicaListener {
     if (hasParent) {
       indexOnAllVoters = replica.getIndexOnAllVoters();
     }
+    InvocationEnvironment invocations = services.invocations().get();
+    if (isElected && (hasOutdatedLeader() || (lackedApplication && invocations != null))) {
+      engine.post(() -> {});
+    }
+    lackedApplication = invocations == null;
     if (isElected) {
       engine.wakeIfDue(nowNanos);
     }
@@ -235,6 +245,13 @@ public final class Partition implements ReplicaListener {
   /** Returns whether a leader is known and, if it is this replica, serves requests. */
   public boolean isReady() {
     return isElected ? isServing : replica.getLeaderId() != 0;
+  }
+
+  /** Returns whether this replica serves with an application that was replaced. Thread-safe. */
+  @SuppressWarnings("ReferenceEquality") // A deployment may return to an equal application.
+  public boolean hasOutdatedLeader() {
+    InvocationEnvironment invocations = leaderInvocations;
+    return invocations != null && invocations != services.invocations().get();
   }
 
   public List<Integer> listVoters() {
@@ -362,7 +379,10 @@ public final class Partition implements ReplicaListener {
             && replayStartNanos != null
             && services.environment().eventLoop().getNanoTime() - replayStartNanos
                 > MAX_REPLAY_NANOS;
-    return isReplayingTooLong || engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
+    boolean lacksApplication = !isServing && services.invocations().get() == null;
+    return isReplayingTooLong
+        || lacksApplication
+        || engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
   }
 
   int getId() {

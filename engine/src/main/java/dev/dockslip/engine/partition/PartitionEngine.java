@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
@@ -110,7 +111,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     mailboxRequestBytes.addAndGet(byteCount);
     post(
         () -> {
-          if (leadership == null) {
+          // The sender of a message may already run a version whose messages this one cannot read.
+          if (leadership == null || (caller.session().isPeer() && partition.hasOutdatedLeader())) {
             runOnLoop(() -> partition.refuseAsFollower(caller));
           } else {
             leadership.handleRequest(caller, request, arrivalNanos, byteCount);
@@ -364,6 +366,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       leaderQueuedBytes = leader.getQueuedInputBytes();
       nextRoundNanos = leader.getNextRoundNanos();
     }
+    switchApplicationIfNeeded();
     boolean hasSplitWork = advanceSplits();
     WorkClass readyClass =
         leadership != null && mayStartRun() ? leadership.getLeader().findReadyClass() : null;
@@ -387,7 +390,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   /** A leader runs nothing before it has applied an entry of its own term, and so all before it. */
   private void startLeadingIfReady() {
+    InvocationEnvironment invocations = services.invocations().get();
     if (splitRole == null
+        && invocations != null
         && electedTerm != 0
         && getRows().hasReachedTerm(electedTerm)
         && partition.areClockBoundsCurrent()) {
@@ -395,10 +400,19 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       if (lineage.isKnownTo(services.placementSupplier().get())) {
         splitRole = new SplitRole(electedTerm, this, partition, services, lineage);
         if (splitRole.getSplits().mayServe()) {
-          leadership = new Leadership(electedTerm, this, partition, services, splitRole);
+          leadership =
+              new Leadership(electedTerm, this, partition, services, splitRole, invocations);
         }
         announceLeader();
       }
+    }
+  }
+
+  /** Like a split's cutover, a deployment waits for the calls, and restarts the leader. */
+  private void switchApplicationIfNeeded() {
+    if (splitRole != null && partition.hasOutdatedLeader() && splitRole.drainCalls()) {
+      splitRole.finishServing();
+      splitRole.restart();
     }
   }
 

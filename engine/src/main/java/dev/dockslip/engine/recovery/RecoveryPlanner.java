@@ -293,7 +293,8 @@ final class RecoveryPlanner {
                         : member)
             .toList(),
         recovered.partitions(),
-        recovered.controlGroup());
+        recovered.controlGroup(),
+        placement.deployment());
   }
 
   private Placement.Partition addRecovery(Placement.Partition group, int recoveryId) {

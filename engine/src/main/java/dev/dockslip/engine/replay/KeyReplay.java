@@ -33,6 +33,13 @@ import org.jspecify.annotations.Nullable;
  * state and gets the recorded time, ids and call results. Its effects are compared and dropped.
  */
 public final class KeyReplay {
+  /** The consecutive {@code records} of {@link Response.ReplayPage}s, newest first. */
+  public record Journal(
+      UUID clusterId, long firstInvocationTime, Response.KeyName key, List<byte[]> records) {}
+
+  /** What a candidate version makes of the records that the current one reproduces. */
+  public record Comparison(int matchedCount, List<ReplayResult.Difference> differences) {}
+
   private static final String NO_ELEMENT = "(nothing)";
 
   private static final InvocationEnvironment.PreviewSink NO_WATCHERS =
@@ -48,6 +55,7 @@ public final class KeyReplay {
 
   private final InvocationEnvironment environment;
   private final KeyId keyId;
+  private final boolean ignoresAddedProperties;
   private final KnownRows rows = new KnownRows();
   private final StateMigrations migrations = new StateMigrations();
 
@@ -62,9 +70,33 @@ public final class KeyReplay {
   private int skippedCount;
   private int reorderedCount;
 
-  private KeyReplay(InvocationEnvironment environment, KeyId keyId) {
-    this.environment = environment;
-    this.keyId = keyId;
+  private KeyReplay(Journal journal, Application application, boolean ignoresAddedProperties) {
+    environment =
+        new InvocationEnvironment(
+            journal.clusterId(), journal.firstInvocationTime(), application, NO_WATCHERS);
+    keyId = new KeyId(journal.key().keyType(), journal.key().key());
+    this.ignoresAddedProperties = ignoresAddedProperties;
+  }
+
+  /**
+   * Replays all of {@code journal} with both versions. Further JSON properties are no difference,
+   * and neither is a record of an older version that {@code current} departs from too.
+   */
+  public static Comparison compareVersions(
+      Journal journal, Application current, Application candidate) {
+    KeyReplay baseline = new KeyReplay(journal, current, /* ignoresAddedProperties= */ true);
+    KeyReplay replay = new KeyReplay(journal, candidate, /* ignoresAddedProperties= */ true);
+    List<ReplayResult.Difference> differences = new ArrayList<>();
+    for (byte[] record : journal.records().reversed()) {
+      ReplayResult.Difference expected = baseline.advance(record);
+      ReplayResult.Difference actual = replay.advance(record);
+      if (actual != null
+          && (expected == null
+              || (actual.aspect() == Aspect.OUTCOME && expected.aspect() != Aspect.OUTCOME))) {
+        differences.add(actual);
+      }
+    }
+    return new Comparison(replay.matchedCount, differences);
   }
 
   /** Replays the consecutive {@code records} of {@link Response.ReplayPage}s, newest first. */
@@ -76,14 +108,12 @@ public final class KeyReplay {
       List<byte[]> records) {
     KeyReplay replay =
         new KeyReplay(
-            new InvocationEnvironment(clusterId, firstInvocationTime, application, NO_WATCHERS),
-            new KeyId(key.keyType(), key.key()));
+            new Journal(clusterId, firstInvocationTime, key, records),
+            application,
+            /* ignoresAddedProperties= */ false);
     ReplayResult.Difference difference = null;
     for (int index = records.size() - 1; index >= 0 && difference == null; index--) {
-      StoredRecord record = StoredRecord.decode(records.get(index));
-      difference = replay.checkRecord(record);
-      record.rowChanges().forEach(replay.rows::applyChange);
-      replay.previous = record;
+      difference = replay.advance(records.get(index));
     }
     return new ReplayResult(
         replay.matchedCount,
@@ -91,6 +121,14 @@ public final class KeyReplay {
         replay.skippedCount,
         replay.reorderedCount,
         difference);
+  }
+
+  private ReplayResult.@Nullable Difference advance(byte[] bytes) {
+    StoredRecord record = StoredRecord.decode(bytes);
+    ReplayResult.Difference difference = checkRecord(record);
+    record.rowChanges().forEach(rows::applyChange);
+    previous = record;
+    return difference;
   }
 
   private ReplayResult.@Nullable Difference checkRecord(StoredRecord record) {
@@ -195,12 +233,20 @@ public final class KeyReplay {
     JournalRecord described =
         NetTimerChanges.removeRedundantChanges(
             removeRedundantDeletions(record).describe(keyId, previous), loadPreviousData());
-    return orders.removeReorderings(
-        StateValues.convertValues(
-            described.withChanges(
-                described.stateChanges().stream().map(migrations::migrateChange).toList(),
-                described.timerChanges()),
-            orders::unpackValue));
+    JournalRecord converted =
+        orders.removeReorderings(
+            StateValues.convertValues(
+                described.withChanges(
+                    described.stateChanges().stream().map(migrations::migrateChange).toList(),
+                    described.timerChanges()),
+                orders::unpackValue));
+    return ignoresAddedProperties
+        ? converted.withChanges(
+            converted.stateChanges().stream()
+                .filter(change -> !AddedProperties.isRewrite(change))
+                .toList(),
+            converted.timerChanges())
+        : converted;
   }
 
   /**
@@ -238,7 +284,7 @@ public final class KeyReplay {
         effects);
   }
 
-  private static ReplayResult.@Nullable Difference compareRecords(
+  private ReplayResult.@Nullable Difference compareRecords(
       JournalRecord recorded, JournalRecord replayed, SetOrders orders) {
     Aspect.Element missing = new Aspect.Element(NO_ELEMENT, null);
     for (Aspect aspect : Aspect.values()) {
@@ -249,7 +295,10 @@ public final class KeyReplay {
         Aspect.Element actual = replayedElements.hasNext() ? replayedElements.next() : missing;
         if (!expected.formatLine().equals(actual.formatLine())
             && !(expected.label().equals(actual.label())
-                && orders.isReordering(aspect, expected.payload(), actual.payload()))) {
+                && ((ignoresAddedProperties
+                        && aspect != Aspect.CALLS
+                        && AddedProperties.isExtension(expected.payload(), actual.payload()))
+                    || orders.isReordering(aspect, expected.payload(), actual.payload())))) {
           return createDifference(recorded, aspect, expected.formatLine(), actual.formatLine());
         }
       }

@@ -38,7 +38,11 @@ final class PlacementMerger {
         complete
             .mapGroups(group -> chooseGroup(findSameGroup(current, group), group, isNewTimeline))
             .finishSplitsOf(complete)
-            .finishSplitsOf(current);
+            .finishSplitsOf(current)
+            .withDeployment(
+                current.deployment().sequence() > offered.deployment().sequence()
+                    ? current.deployment()
+                    : offered.deployment());
     if (isNewTimeline && chosen.equals(offered)) {
       return offered;
     }
@@ -55,7 +59,8 @@ final class PlacementMerger {
                 ? offered.members()
                 : List.copyOf(members.values()),
             chosen.partitions(),
-            chosen.controlGroup());
+            chosen.controlGroup(),
+            chosen.deployment());
     if (offered.version() > current.version() && merged.equals(offered)) {
       return offered;
     }

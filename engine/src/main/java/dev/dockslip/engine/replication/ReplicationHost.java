@@ -381,9 +381,10 @@ public final class ReplicationHost {
   }
 
   private void applyPlacement(Placement previous) {
-    if (host.placement.formatVersion() > previous.formatVersion()) {
-
-      // On every link, the new version precedes the first message in its format.
+    if (host.placement.formatVersion() > previous.formatVersion()
+        || !host.placement.deployment().equals(previous.deployment())) {
+      // On every link, the placement precedes the first message in a new format, and the first
+      // entry of a new application version. So no successor replays that entry with older code.
       host.outboundLinks.values().forEach(OutboundLink::sendPlacement);
     }
     if (host.placement.timelineId() != previous.timelineId()) {

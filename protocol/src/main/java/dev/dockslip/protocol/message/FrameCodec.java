@@ -38,6 +38,7 @@ public final class FrameCodec {
             ResponseFormats.ALL,
             JournalFormats.ALL,
             ControlFormats.ALL,
+            DeploymentFormats.ALL,
             OperatorFormats.ALL,
             KeySetFormats.ALL,
             WatermarkFormats.ALL,

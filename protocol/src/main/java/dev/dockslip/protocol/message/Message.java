@@ -2,4 +2,4 @@ package dev.dockslip.protocol.message;
 
 /** What a {@link Frame} carries. */
 public sealed interface Message
-    permits Request, Response, PermitMessage, RecoveryMessage, SplitMessage {}
+    permits Request, Response, BundleMessage, PermitMessage, RecoveryMessage, SplitMessage {}

@@ -122,7 +122,8 @@ final class OperatorFormats {
         .writeBoolean(call.awaited())
         .writeVarint(call.startTimeMillis())
         .writeVarint(call.attemptCount())
-        .writeString(call.lastError());
+        .writeString(call.lastError())
+        .writeString(call.applicationVersion());
   }
 
   static Response.OpenCall readOpenCall(ByteReader reader) {
@@ -137,6 +138,7 @@ final class OperatorFormats {
         reader.readBoolean(),
         reader.readVarint(),
         reader.readVarint(),
+        reader.readString(),
         reader.readString());
   }
 }

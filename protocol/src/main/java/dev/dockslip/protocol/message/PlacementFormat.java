@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** The encoding of a {@link Placement}. In every release, it starts with the format version. */
 public final class PlacementFormat {
   /**
-   * The first format version that stores a timeline id, the source of each recovery, and splits.
+   * The first format version that stores a timeline id, the source of each recovery, splits and the
+   * deployment.
    */
   private static final int TIMELINE_FORMAT_VERSION = 4;
 
@@ -63,6 +64,7 @@ public final class PlacementFormat {
     if (placement.formatVersion() >= TIMELINE_FORMAT_VERSION) {
       writer.writeVarint(placement.timelineId());
       placement.partitions().forEach(partition -> writeOrigin(partition.origin(), writer));
+      DeploymentFormats.writeDeployment(placement.deployment(), writer);
     }
   }
 
@@ -81,7 +83,8 @@ public final class PlacementFormat {
           ? placement
           : placement
               .withTimelineId(reader.readVarint())
-              .mapGroups(group -> readOrigin(group, reader));
+              .mapGroups(group -> readOrigin(group, reader))
+              .withDeployment(DeploymentFormats.readDeployment(reader));
     } catch (IllegalArgumentException cause) {
       throw new MalformedDataException("placement is malformed: " + cause.getMessage());
     }

@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import java.util.List;
@@ -56,6 +57,20 @@ public sealed interface Request extends Message {
    * partition starts at that hash already.
    */
   record SplitPartition(long firstHash) implements Request {}
+
+  /**
+   * Replaces the deployment whose sequence is one lower. Answered like {@link ChangeMemberState}.
+   */
+  record SetDeployment(Deployment deployment) implements Request {}
+
+  /** Stores a part of a version that the deployment names. Answered by {@link Response.Done}. */
+  record UploadBundle(BundleMessage.Chunk chunk) implements Request {}
+
+  /** Answered by {@link Response.VersionCheck}, or by why the node cannot load {@code version}. */
+  record CheckVersion(String version, int keyCount) implements Request {}
+
+  /** Answered by {@link Response.ApplicationStatus}. */
+  record GetApplicationStatus() implements Request {}
 
   /** A request that the leader of one partition answers. */
   sealed interface ToPartition extends Request {

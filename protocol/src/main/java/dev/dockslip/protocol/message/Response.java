@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -166,6 +167,7 @@ public sealed interface Response extends Message {
    * @param startTimeMillis when the call was recorded
    * @param attemptCount a change of leader can lose the latest attempts, about a fifth at most
    * @param lastError why the last finished attempt had no definite result, or empty
+   * @param applicationVersion the one that made the call, or empty if that was not recorded
    */
   record OpenCall(
       String keyType,
@@ -178,7 +180,8 @@ public sealed interface Response extends Message {
       boolean awaited,
       long startTimeMillis,
       long attemptCount,
-      String lastError) {}
+      String lastError,
+      String applicationVersion) {}
 
   /** What happens to an {@link OpenCall}. */
   enum CallState {
@@ -366,6 +369,29 @@ public sealed interface Response extends Message {
    * A notification that {@link Request.GetMetadata} now returns the placement of {@code version}.
    */
   record PlacementChanged(long version) implements Response {}
+
+  /**
+   * How far a node has followed the deployment that it knows.
+   *
+   * @param runningVersion empty while the node lacks the active version, and leads no partition
+   * @param isSettled whether all of the node's leaders run that version
+   */
+  record ApplicationStatus(
+      Deployment deployment,
+      String runningVersion,
+      boolean isSettled,
+      List<String> loadedVersions,
+      List<String> failedVersions)
+      implements Response {}
+
+  /**
+   * What a version makes of the recorded invocations that the active one reproduces.
+   *
+   * @param examples describe the first failures and differences
+   */
+  record VersionCheck(
+      int matchedCount, int failureCount, int differenceCount, List<String> examples)
+      implements Response {}
 
   /**
    * A node's report on itself, for operators and for the control group's leader.

@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.TraceContext;
 import java.lang.reflect.ParameterizedType;
@@ -105,7 +106,8 @@ final class MessageGenerator {
             .distinct()
             .mapToObj(this::createPartition)
             .toList(),
-        createPartition(Placement.CONTROL_GROUP_ID));
+        createPartition(Placement.CONTROL_GROUP_ID),
+        (Deployment) createRecord(Deployment.class));
   }
 
   private Placement.Partition createPartition(int id) {

@@ -13,15 +13,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the routes work with.
  *
  * @param connection completes once the node's own client has connected
  */
-record ApiContext(Application application, CompletableFuture<DockslipClient> connection) {
+record ApiContext(
+    Supplier<@Nullable Application> applicationSupplier,
+    CompletableFuture<DockslipClient> connection) {
   /** The parameter that limits how long a request waits for an event or an emit. */
   static final String WAIT_PARAMETER = "wait_ms";
+
+  Application application() {
+    Application application = applicationSupplier.get();
+    if (application == null) {
+      throw new Problem(ProblemType.UNAVAILABLE, "the node has not loaded the application yet");
+    }
+    return application;
+  }
 
   DockslipClient getClient() {
     if (connection.state() != Future.State.SUCCESS) {
@@ -32,12 +44,12 @@ record ApiContext(Application application, CompletableFuture<DockslipClient> con
 
   /** Returns the request's parameter {@code type}. */
   String getKeyType(ApiRequest request) {
-    return checkName("key type", request.getParameter("type"), application.keyTypes().keySet());
+    return checkName("key type", request.getParameter("type"), application().keyTypes().keySet());
   }
 
   /** Returns the request's parameter {@code output}. */
   String getOutputName(ApiRequest request) {
-    return checkName("output", request.getParameter("output"), application.outputs().keySet());
+    return checkName("output", request.getParameter("output"), application().outputs().keySet());
   }
 
   static Duration getWait(ApiRequest request, Duration defaultWait) {

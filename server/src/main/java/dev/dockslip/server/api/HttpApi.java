@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP API. It reaches partitions through a Java client of its own, so any node serves any
@@ -36,7 +38,7 @@ public final class HttpApi implements AutoCloseable {
   /** Creates the routes. {@code isNodeReady} must not block. */
   public HttpApi(
       int nodeId,
-      Application application,
+      Supplier<@Nullable Application> application,
       BooleanSupplier isNodeReady,
       NodeMetrics metrics,
       NodeSecurity security)
@@ -58,6 +60,11 @@ public final class HttpApi implements AutoCloseable {
                     .createRoutes())
             .flatMap(List::stream)
             .toList();
+  }
+
+  /** Returns the node's own client, which {@link #connect} connects. */
+  public CompletableFuture<DockslipClient> getConnection() {
+    return connection;
   }
 
   public List<Route> getRoutes() {

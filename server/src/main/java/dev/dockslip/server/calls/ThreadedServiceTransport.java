@@ -1,18 +1,17 @@
 package dev.dockslip.server.calls;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +25,68 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
    */
   private static final int SPILL_ATTEMPT_COUNT = 32;
 
-  /** Not by name, because application versions may bind one name to different endpoints. */
-  private final IdentityHashMap<Application.ServiceBinding, List<HttpServiceClient>> httpClients =
+  /** The clients of one binding, which share its access tokens. */
+  private record HttpService(
+      List<HttpServiceClient> clients, @Nullable TokenEndpoint tokenEndpoint) {
+    static HttpService start(Application.ServiceBinding service, ServiceEndpoint.Http endpoint) {
+      TokenEndpoint tokenEndpoint =
+          endpoint.oauth() == null
+              ? null
+              : new TokenEndpoint(service.name(), endpoint.oauth(), service.policy());
+      AccessTokens tokens =
+          tokenEndpoint == null
+              ? null
+              : new AccessTokens(tokenEndpoint::requestToken, System::nanoTime);
+      return new HttpService(
+          Stream.generate(
+                  () -> new HttpServiceClient(service.name(), endpoint, service.policy(), tokens))
+              .limit(CLIENTS_PER_SERVICE)
+              .toList(),
+          tokenEndpoint);
+    }
+
+    HttpServiceClient chooseClient() {
+      return Collections.min(
+          clients,
+          Comparator.comparingInt(client -> client.getQueuedAttemptCount() / SPILL_ATTEMPT_COUNT));
+    }
+
+    void close() {
+      clients.forEach(HttpServiceClient::close);
+      if (tokenEndpoint != null) {
+        tokenEndpoint.close();
+      }
+    }
+  }
+
+  /** Copied on write. Not by name, because versions may bind one name to different endpoints. */
+  private volatile IdentityHashMap<Application.ServiceBinding, HttpService> httpServices =
       new IdentityHashMap<>();
 
-  private final List<TokenEndpoint> tokenEndpoints = new ArrayList<>();
   private final FunctionRunner functions = new FunctionRunner();
 
   public ThreadedServiceTransport(Collection<Application.ServiceBinding> services) {
+    addServices(services);
+  }
+
+  /** Starts the threads of another application version's services. */
+  public synchronized void addServices(Collection<Application.ServiceBinding> services) {
+    var updated = new IdentityHashMap<>(httpServices);
     for (Application.ServiceBinding service : services) {
-      if (service.endpoint() instanceof ServiceEndpoint.Http endpoint
-          && !httpClients.containsKey(service)) {
-        AccessTokens tokens = createTokens(service, endpoint);
-        httpClients.put(
-            service,
-            Stream.generate(
-                    () -> new HttpServiceClient(service.name(), endpoint, service.policy(), tokens))
-                .limit(CLIENTS_PER_SERVICE)
-                .toList());
+      if (service.endpoint() instanceof ServiceEndpoint.Http endpoint) {
+        updated.computeIfAbsent(service, _ -> HttpService.start(service, endpoint));
       }
     }
+    httpServices = updated;
+  }
+
+  /** Stops the threads of {@code services}, and waits for them. */
+  public synchronized void removeServices(Collection<Application.ServiceBinding> services) {
+    var updated = new IdentityHashMap<>(httpServices);
+    List<HttpService> removed =
+        services.stream().map(updated::remove).filter(Objects::nonNull).toList();
+    httpServices = updated;
+    removed.forEach(HttpService::close);
   }
 
   @Override
@@ -57,35 +98,23 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
       ResponseReceiver callback) {
     callback.markQueued();
     switch (service.endpoint()) {
-      case ServiceEndpoint.Http _ ->
-          chooseClient(service).send(callId, request, traceContext, callback);
+      case ServiceEndpoint.Http _ -> {
+        HttpService http = httpServices.get(service);
+        if (http == null) {
+          callback.accept(new AttemptResult.NotProcessed("its application version was retired", 0));
+        } else {
+          http.chooseClient().send(callId, request, traceContext, callback);
+        }
+      }
       case ServiceEndpoint.Local endpoint ->
           functions.startAttempt(endpoint, service.policy().timeout(), callId, request, callback);
     }
   }
 
-  private @Nullable AccessTokens createTokens(
-      Application.ServiceBinding service, ServiceEndpoint.Http endpoint) {
-    if (endpoint.oauth() == null) {
-      return null;
-    }
-    TokenEndpoint tokenEndpoint =
-        new TokenEndpoint(service.name(), endpoint.oauth(), service.policy());
-    tokenEndpoints.add(tokenEndpoint);
-    return new AccessTokens(tokenEndpoint::requestToken, System::nanoTime);
-  }
-
-  private HttpServiceClient chooseClient(Application.ServiceBinding service) {
-    return Collections.min(
-        requireNonNull(httpClients.get(service)),
-        Comparator.comparingInt(client -> client.getQueuedAttemptCount() / SPILL_ATTEMPT_COUNT));
-  }
-
   /** Closes all connections, and interrupts the functions that are running. */
   @Override
   public void close() {
-    httpClients.values().forEach(clients -> clients.forEach(HttpServiceClient::close));
-    tokenEndpoints.forEach(TokenEndpoint::close);
+    removeServices(List.copyOf(httpServices.keySet()));
     functions.close();
   }
 }

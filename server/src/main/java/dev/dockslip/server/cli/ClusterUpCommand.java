@@ -9,6 +9,7 @@ import dev.dockslip.server.cluster.LocalClusterBuilder;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.deployment.JarStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -130,6 +131,10 @@ final class ClusterUpCommand implements Callable<Integer> {
         requestedJar != null
             ? requestedJar
             : existing.isEmpty() ? FreightMocks.getExampleJar() : null;
+    if (requestedJar != null && existing.isPresent() && JarStore.hasBundles(existing.get())) {
+      throw new IllegalArgumentException(
+          "--app has no effect on a cluster that runs deployed jars; use 'dockslip deploy'");
+    }
     if (jar != null) {
       checkApplicationJars(jar);
       builder.applicationJar(jar);

@@ -48,6 +48,7 @@ public final class DockslipCommand {
           ExportCommand.class,
           KeyCommands.class,
           ReplayCommand.class,
+          DeployCommand.class,
           CheckValuesCommand.class,
           DeadLetterCommands.class,
           SubscriptionCommands.class,

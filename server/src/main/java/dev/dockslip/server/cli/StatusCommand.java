@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 
@@ -54,11 +55,22 @@ final class StatusCommand extends AdminCommand {
     lines.addAll(
         OutputFormat.formatTable(
             List.of(
-                "NODE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "RUNS/S", "MAX FORMAT"),
-            result.nodes().stream().map(StatusCommand::createNodeRow).toList()));
+                "NODE",
+                "ZONE",
+                "ADDRESS",
+                "STATE",
+                "REPLICAS",
+                "LEADERS",
+                "RUNS/S",
+                "MAX FORMAT",
+                "APPLICATION"),
+            result.nodes().stream()
+                .map(node -> createNodeRow(node, result.applications().get(node.member().id())))
+                .toList()));
     for (ClusterStatus.NodeState node : result.nodes()) {
       node.waitReasons().forEach(reason -> lines.add("Node " + node.member().id() + ": " + reason));
     }
+    lines.add(DeploymentCommand.describeDeployment(result.deployment()));
     lines.add(
         "Control group: nodes %s, leader %s, placement version %d, format version %d"
             .formatted(
@@ -188,7 +200,8 @@ final class StatusCommand extends AdminCommand {
             replication == null ? "-" : Math.round(replication.runsPerSecond()));
   }
 
-  private static List<?> createNodeRow(ClusterStatus.NodeState node) {
+  private static List<?> createNodeRow(
+      ClusterStatus.NodeState node, Response.@Nullable ApplicationStatus application) {
     Placement.Member member = node.member();
     String state =
         member.state().name().toLowerCase(Locale.ROOT)
@@ -202,6 +215,16 @@ final class StatusCommand extends AdminCommand {
         node.replicaCount(),
         node.leaderCount(),
         node.runsPerSecond(),
-        node.reachable() ? node.maxFormatVersion() : "-");
+        node.reachable() ? node.maxFormatVersion() : "-",
+        application == null ? "-" : describeApplication(application));
+  }
+
+  private static String describeApplication(Response.ApplicationStatus status) {
+    String activeVersion = status.deployment().activeVersion();
+    if (status.runningVersion().isEmpty()) {
+      return (status.failedVersions().contains(activeVersion) ? "cannot load " : "fetching ")
+          + activeVersion;
+    }
+    return (status.isSettled() ? "" : "switching to ") + status.runningVersion();
   }
 }

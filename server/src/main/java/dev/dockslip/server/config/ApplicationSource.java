@@ -55,10 +55,11 @@ public record ApplicationSource(
     Application application =
         jar == null
             ? createApplication(classPathLoader, null)
-            : loadVersion("application.jar", jar, aliases);
+            : loadVersion("setting application.jar = " + jar, jar, aliases);
     for (Path other : otherJars) {
       application =
-          application.withOtherVersion(loadVersion("application.other-jars", other, aliases));
+          application.withOtherVersion(
+              loadVersion("setting application.other-jars = " + other, other, aliases));
     }
     // If only a library differs, the other jar is the one that an earlier release has run.
     for (Application alias : aliases.reversed()) {
@@ -67,9 +68,13 @@ public record ApplicationSource(
     return application;
   }
 
+  /** Creates the application of a deployed jar or directory, with this source's properties. */
+  public Application loadDeployedJar(Path path) {
+    return loadVersion("the deployed jar", path, new ArrayDeque<>());
+  }
+
   /** Adds the same code to {@code aliases}, under the versions that earlier releases gave it. */
-  private Application loadVersion(String settingName, Path path, Deque<Application> aliases) {
-    String setting = settingName + " = " + path;
+  private Application loadVersion(String origin, Path path, Deque<Application> aliases) {
     String version;
     List<String> earlierVersions;
     ClassLoader loader;
@@ -82,25 +87,24 @@ public record ApplicationSource(
         throw new IllegalArgumentException("its files changed while the node opened them");
       }
     } catch (IllegalArgumentException exception) {
-      throw new ConfigurationException(
-          "setting " + setting + ": " + exception.getMessage(), exception);
+      throw new ConfigurationException(origin + ": " + exception.getMessage(), exception);
     } catch (IOException exception) {
-      throw createFailure("setting " + setting, exception);
+      throw createFailure(origin, exception);
     }
     LOGGER.info("{} is application version {}", path, version);
-    Application application = createApplication(loader, setting);
+    Application application = createApplication(loader, origin);
     earlierVersions.forEach(earlier -> aliases.add(application.withVersion(earlier)));
     return application.withVersion(version);
   }
 
-  private Application createApplication(ClassLoader loader, @Nullable String jarSetting) {
+  private Application createApplication(ClassLoader loader, @Nullable String jarOrigin) {
     return new ApplicationBoundary(loader)
         .createApplication(
             () ->
                 runProvider(
                     providerClass != null
                         ? instantiateProvider(providerClass, loader)
-                        : findDeclaredProvider(loader, jarSetting),
+                        : findDeclaredProvider(loader, jarOrigin),
                     loader));
   }
 
@@ -132,8 +136,8 @@ public record ApplicationSource(
   }
 
   private static ApplicationProvider findDeclaredProvider(
-      ClassLoader loader, @Nullable String jarSetting) {
-    if (jarSetting == null) {
+      ClassLoader loader, @Nullable String jarOrigin) {
+    if (jarOrigin == null) {
       throw new ConfigurationException(
           "setting application.jar or application.provider is missing");
     }
@@ -141,12 +145,12 @@ public record ApplicationSource(
       var providers = ServiceLoader.load(ApplicationProvider.class, loader).stream().toList();
       if (providers.size() != 1) {
         throw new ConfigurationException(
-            "setting %s: expected a jar whose %s names one class, but found %d; application.provider can select one"
-                .formatted(jarSetting, PROVIDER_FILE, providers.size()));
+            "%s: expected a jar whose %s names one class, but found %d; application.provider can select one"
+                .formatted(jarOrigin, PROVIDER_FILE, providers.size()));
       }
       return providers.getFirst().get();
     } catch (ServiceConfigurationError | LinkageError failure) {
-      throw createFailure("setting " + jarSetting, failure);
+      throw createFailure(jarOrigin, failure);
     }
   }
 

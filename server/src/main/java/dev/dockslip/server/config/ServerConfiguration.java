@@ -2,8 +2,10 @@ package dev.dockslip.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.client.PropertiesFile;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.security.SecuritySettings;
@@ -93,5 +95,18 @@ public record ServerConfiguration(
   /** Returns the addresses at which others reach this node. */
   public Placement.Member getMember() {
     return requireNonNull(placement.findMember(nodeId));
+  }
+
+  /**
+   * Throws a {@link ConfigurationException} if {@code loaded} needs an archive, and there is none.
+   */
+  public void checkArchiveRequirement(Application loaded) {
+    for (Application.ServiceBinding service : new ServiceBindings(loaded).listAll()) {
+      if (service.policy().requiresArchivedIntents() && archive == null) {
+        throw new ConfigurationException(
+            "setting archive.uri is missing, and service '%s' requires archived intents"
+                .formatted(service.name()));
+      }
+    }
   }
 }

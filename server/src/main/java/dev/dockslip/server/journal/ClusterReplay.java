@@ -27,6 +27,17 @@ public final class ClusterReplay {
 
   /** Replays up to {@code limit} of the newest records of {@code key}. */
   public ReplayResult replayKey(Response.KeyName key, int limit) {
+    KeyReplay.Journal journal = readJournal(key, limit);
+    return KeyReplay.replayRecords(
+        journal.clusterId(), journal.firstInvocationTime(), application, key, journal.records());
+  }
+
+  /** See {@link KeyReplay#compareVersions}. */
+  public KeyReplay.Comparison compareVersions(Application current, KeyReplay.Journal journal) {
+    return KeyReplay.compareVersions(journal, current, application);
+  }
+
+  public KeyReplay.Journal readJournal(Response.KeyName key, int limit) {
     List<byte[]> records = new ArrayList<>();
     long byteCount = 0;
     byte[] pageToken = new byte[0];
@@ -41,8 +52,8 @@ public final class ClusterReplay {
       byteCount += page.records().stream().mapToLong(record -> record.length).sum();
       pageToken = page.nextPageToken();
     } while (pageToken.length > 0 && records.size() < limit && byteCount < MAX_JOURNAL_BYTES);
-    return KeyReplay.replayRecords(
-        client.getPlacement().clusterId(), page.firstInvocationTime(), application, key, records);
+    return new KeyReplay.Journal(
+        client.getPlacement().clusterId(), page.firstInvocationTime(), key, records);
   }
 
   /** Returns up to {@code keyCount} recently invoked keys, evenly from all partitions. */

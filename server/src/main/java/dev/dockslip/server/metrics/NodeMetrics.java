@@ -25,9 +25,11 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -105,7 +107,13 @@ public final class NodeMetrics implements AutoCloseable {
     addEngineCounters(node.getMetrics());
     addLeaderGauges(node.getMetrics());
     addReplicaGauges();
-    serviceSamples.keySet().forEach(this::addServiceMeters);
+    // A deployment can add services.
+    Set<String> registeredServices = new HashSet<>();
+    gaugeUpdates.add(
+        () ->
+            serviceSamples.keySet().stream()
+                .filter(registeredServices::add)
+                .forEach(this::addServiceMeters));
   }
 
   /** Returns all metrics in the Prometheus text format. Reads files, so it may block. */

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.client.Admin;
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.ServiceSample;
+import dev.dockslip.server.deployment.Deployer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of every node and partition, including those that do not answer.
  *
+ * @param applications by the id of each node that has answered
  * @param underReplicatedPartitions can include {@link Placement#CONTROL_GROUP_ID}
  * @param pendingPartitions the children of splits that are still copying their rows
  * @param pausedKeyCount of the partitions that serve
@@ -31,6 +35,8 @@ public record ClusterReport(
     int controllerId,
     List<Integer> controlGroup,
     List<ClusterStatus.NodeState> nodes,
+    Deployment deployment,
+    Map<Integer, Response.ApplicationStatus> applications,
     List<PartitionReport> partitions,
     List<Integer> underReplicatedPartitions,
     List<Integer> movingPartitions,
@@ -57,6 +63,7 @@ public record ClusterReport(
   /** Asks every node, and then every partition's leader. */
   public static CompletableFuture<ClusterReport> readReport(DockslipClient client) {
     CompletableFuture<List<ServiceSample>> services = client.getClusterAdmin().listServices();
+    var applications = client.getClusterAdmin().getDeploymentAdmin().getStatuses();
     return client
         .getClusterAdmin()
         .getStatus()
@@ -68,12 +75,13 @@ public record ClusterReport(
                       .toList();
               return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                   .thenCombine(
-                      services,
-                      (_, samples) ->
+                      CompletableFuture.allOf(services, applications),
+                      (_, _) ->
                           createReport(
                               client.getPlacement().clusterId(),
                               cluster,
-                              samples,
+                              services.resultNow(),
+                              applications.resultNow(),
                               reads.stream().map(CompletableFuture::resultNow).toList()));
             });
   }
@@ -82,6 +90,7 @@ public record ClusterReport(
       UUID clusterId,
       ClusterStatus cluster,
       List<ServiceSample> services,
+      Map<Integer, Response.ApplicationStatus> applications,
       List<PartitionReport> partitions) {
     ClusterStatus.GroupState controlGroup = cluster.groups().getLast();
     return new ClusterReport(
@@ -92,6 +101,8 @@ public record ClusterReport(
         controlGroup.leaderId(),
         controlGroup.assignment().replicas(),
         cluster.nodes(),
+        Deployer.findLatest(applications),
+        applications,
         partitions,
         cluster.groups().stream()
             .filter(ClusterStatus.GroupState::underReplicated)

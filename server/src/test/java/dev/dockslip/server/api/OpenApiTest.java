@@ -44,7 +44,8 @@ class OpenApiTest {
                     (method, operation) -> documented.add(readOperation(method, path, operation))));
 
     try (NodeMetrics metrics = new NodeMetrics(() -> true, () -> false);
-        HttpApi api = new HttpApi(1, application, () -> true, metrics, new LoopbackSecurity())) {
+        HttpApi api =
+            new HttpApi(1, () -> application, () -> true, metrics, new LoopbackSecurity())) {
       assertThat(
               api.getRoutes().stream()
                   .filter(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Limits;
@@ -47,7 +48,8 @@ class OpenCallTest extends SimulatedScenario {
                 true,
                 0,
                 services.getAttempts().size(),
-                "HTTP status 503"));
+                "HTTP status 503",
+                Application.DEFAULT_VERSION));
     assertThat(Instant.ofEpochMilli(calls.getFirst().startTimeMillis()))
         .isBetween(startTime.minusSeconds(1), startTime);
     assertThat(readKey("key").openCalls()).usingRecursiveComparison().isEqualTo(calls);

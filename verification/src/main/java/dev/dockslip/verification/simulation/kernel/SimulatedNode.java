@@ -41,6 +41,7 @@ public final class SimulatedNode {
   /** Small, so that a restore writes several checkpoints. */
   private static final long RESTORE_DIRTY_BYTES = 16 << 10;
 
+  private final SimulatedApplicationStore applicationStore = new SimulatedApplicationStore();
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final Placement.Member member;
@@ -222,6 +223,10 @@ public final class SimulatedNode {
     clockOffsetNanos = offsetNanos;
   }
 
+  public SimulatedApplicationStore getApplicationStore() {
+    return applicationStore;
+  }
+
   public NodeStorage getStorage() {
     return storage;
   }
@@ -383,6 +388,7 @@ public final class SimulatedNode {
                         request,
                         traceContext,
                         new ProcessReceiver(process, callback)),
+            applicationStore,
             () -> EnumSet.copyOf(shortages),
             () -> maxRowBytes,
             archive == null

@@ -1,0 +1,182 @@
+package dev.dockslip.server.cli;
+
+import static dev.dockslip.server.Conditions.TIMEOUT;
+import static dev.dockslip.server.Conditions.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.server.TestJar;
+import dev.dockslip.server.cluster.LocalCluster;
+import dev.dockslip.server.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The steps of docs/deployments.md, on three nodes. The second version adds a state field. */
+class DeployCommandTest {
+  private static final int KEY_COUNT = 12;
+  private static final KeyType<String> COUNTERS = new KeyType<>("counter", Codec.utf8());
+  private static final String SOURCE =
+      """
+      import dev.dockslip.api.*;
+
+      public class Counters implements ApplicationProvider {
+        public record Counter(int count FIELDS) {}
+
+        static final ValueState<Counter> COUNTER = ValueState.of("counter", Counter.class);
+
+        public Application createApplication(java.util.Map<String, String> properties) {
+          properties.get("PROPERTY").length();
+          return Application.builder()
+              .addKeyType(new KeyType<>("counter", Codec.utf8()), Counters::handleEvent)
+              .build();
+        }
+
+        static void handleEvent(Context context, String event) {
+          Counter old = context.state(COUNTER).get().orElse(null);
+          int count = old == null ? 1 : old.count() + 1;
+          Counter counter = UPDATE;
+          context.state(COUNTER).set(counter);
+          context.reply(counter);
+        }
+      }
+      """;
+
+  @TempDir Path directory;
+
+  private LocalCluster cluster;
+  private Producer producer;
+
+  @Test
+  void deploysChecksAndRollsBack() throws IOException {
+    Path first = buildJar("first", "", "url", "new Counter(count)");
+    Path second =
+        buildJar(
+            "second",
+            ", String note",
+            "url",
+            "new Counter(count, event.isEmpty() ? (old == null ? null : old.note()) : event)");
+    try (LocalCluster started =
+            LocalCluster.builder(directory.resolve("cluster"))
+                .partitionCount(3)
+                .applicationJar(first)
+                .applicationProperty("url", "unused")
+                .setting("log.retention", "8MiB")
+                .setting("limits.min-free-disk", "0")
+                .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))
+                .start();
+        DockslipClient client = DockslipClient.connect(started.getClientAddresses())) {
+      cluster = started;
+      producer = client.openProducer(ProducerSettings.anonymous());
+      assertReplies("", "{\"count\":1}");
+      assertReplies("", "{\"count\":2}");
+      checkRefusals();
+      assertReplies("", "{\"count\":3}");
+
+      JsonNode deployed = runCommand("deploy", second, "--json").expectJson().get("deployment");
+      String secondVersion = deployed.get("active_version").asString();
+      String firstVersion = deployed.get("previous_versions").get(0).asString();
+      assertReplies("kept", "{\"count\":4,\"note\":\"kept\"}");
+      assertThat(runCommand("status").expectSuccess().lines())
+          .filteredOn(line -> line.contains(secondVersion))
+          .hasSize(4);
+
+      assertThat(runCommand("deploy", "rollback").expectSuccess())
+          .contains("version %s, rolled back [%s]".formatted(firstVersion, secondVersion));
+      assertReplies("other-", "", "{\"count\":1}");
+      runCommand("deploy", "rollback").expectError("no previous version");
+
+      runCommand("deploy", second, "--accept-differences").expectSuccess();
+      restartWithDamagedBundle(cluster.getNode(2), secondVersion);
+      assertReplies("", "{\"count\":5,\"note\":\"kept\"}");
+      CommandResult.runCommand(
+              "cluster", "up", "--data-directory", directory.resolve("cluster"), "--app", first)
+          .expectError("dockslip deploy");
+      runCommand("deploy", "retire", secondVersion).expectError("cannot be retired");
+      assertThat(runCommand("deploy", "retire", firstVersion).expectSuccess())
+          .doesNotContain(firstVersion);
+    }
+  }
+
+  private void checkRefusals() throws IOException {
+    runCommand("deploy", directory.resolve("absent.jar")).expectError("absent.jar", "no such file");
+    runCommand("deploy", Files.writeString(directory.resolve("text.jar"), "text"))
+        .expectError("cannot deploy", "text.jar");
+    runCommand("deploy", buildJar("unconfigured", "", "missing", "new Counter(count)"))
+        .expectError("Counters failed with the properties [url]");
+    runCommand(
+            "deploy",
+            buildJar("failing", "", "url", "new Counter(count / 0)"),
+            "--accept-differences")
+        .expectError("/ by zero", "was not activated");
+    runCommand("deploy", buildJar("different", "", "url", "new Counter(-count)"))
+        .expectError("differs in its state", "--accept-differences");
+    assertThat(runCommand("status").expectSuccess())
+        .contains("Application: as configured on each node\n");
+  }
+
+  private void restartWithDamagedBundle(LocalNode node, String version) throws IOException {
+    node.kill();
+    try (Stream<Path> files =
+        Files.walk(node.getDataDirectory().resolve("applications").resolve(version))) {
+      Path bundle = files.filter(file -> file.endsWith("bundle.zip")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(bundle);
+      bytes[bytes.length / 2]++;
+      Files.write(bundle, bytes);
+    }
+    node.start();
+    cluster.awaitReady(TIMEOUT);
+  }
+
+  /** The jar names a library of several chunks, which lies in another directory. */
+  private Path buildJar(String name, String fields, String property, String update)
+      throws IOException {
+    Path library = Files.createDirectories(directory.resolve("lib")).resolve("library.jar");
+    if (!Files.exists(library)) {
+      StringBuilder text = new StringBuilder();
+      new Random(1).ints(1_000_000, ' ', '~').forEach(text::appendCodePoint);
+      new TestJar(library).addText("data", text.toString()).writeFile();
+    }
+    return new TestJar(Files.createDirectories(directory.resolve("target")).resolve(name + ".jar"))
+        .addText("META-INF/MANIFEST.MF", "Manifest-Version: 1.0\nClass-Path: ../lib/library.jar\n")
+        .addSource(
+            "Counters",
+            SOURCE
+                .replace("FIELDS", fields)
+                .replace("PROPERTY", property)
+                .replace("UPDATE", update))
+        .declareProvider("Counters")
+        .writeFile();
+  }
+
+  private void assertReplies(String event, String expectedReply) {
+    assertReplies("key-", event, expectedReply);
+  }
+
+  private void assertReplies(String keyPrefix, String event, String expectedReply) {
+    assertThat(
+            IntStream.range(0, KEY_COUNT)
+                .mapToObj(index -> producer.submit(COUNTERS, keyPrefix + index, event))
+                .toList())
+        .map(outcome -> awaitResult(outcome).decodeReply(Codec.utf8()).orElseThrow())
+        .containsOnly(expectedReply);
+  }
+
+  private CommandResult runCommand(Object... arguments) {
+    List<String> options =
+        List.of("--timeout", "60", "--address", String.join(",", cluster.getClientAddresses()));
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(arguments), options.stream()).toArray());
+  }
+}
