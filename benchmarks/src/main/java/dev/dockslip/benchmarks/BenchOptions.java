@@ -105,7 +105,6 @@ final class BenchOptions {
           "--interface",
           "--producers-per-sender",
           "--batches-in-flight",
-          "--timer-burst",
           "--always-call",
           "--padding",
           "--map-entries",
@@ -240,6 +239,13 @@ final class BenchOptions {
   @Nullable Integer killSeconds;
 
   @Option(
+      names = "--outage",
+      paramLabel = "SECONDS",
+      description =
+          "Makes --kill-at kill all nodes of the fleet workload for this long. The timers of --timer-burst are due meanwhile.")
+  int outageSeconds;
+
+  @Option(
       names = "--timer-burst",
       paramLabel = "N",
       description =
@@ -272,6 +278,9 @@ final class BenchOptions {
       return;
     }
     rejectOptions(parsed, SMALL_WORKLOAD_OPTIONS);
+    if (burstTimerCount != null && outageSeconds == 0) {
+      throw new IllegalArgumentException("--workload fleet excludes --timer-burst without --outage");
+    }
     rejectOptions(parsed, listOptionNames(new SecondaryOptions()));
     if (distribution == Distribution.HUB) {
       throw new IllegalArgumentException("--workload fleet excludes --distribution hub");
@@ -301,6 +310,10 @@ final class BenchOptions {
     secondary.validate(rates, durationSeconds);
     checkRange("--producers-per-sender", producersPerSender, 1, 100_000);
     checkRange("--duration", durationSeconds, 1, 86_400);
+    checkRange("--outage", outageSeconds, 0, 86_400);
+    if (outageSeconds > 0 && (killSeconds == null || workloadKind != WorkloadKind.FLEET)) {
+      throw new IllegalArgumentException("--outage needs --kill-at and --workload fleet");
+    }
     checkRange("--warm-up", warmUpSeconds, 0, 86_400);
     checkRange("--keys", keyCount, Workload.HUB_KEY_COUNT + 1, Workload.MAX_KEY_COUNT);
     checkRange("--batches-in-flight", batchesInFlight, 1, 256);

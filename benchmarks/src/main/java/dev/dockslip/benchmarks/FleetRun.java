@@ -78,7 +78,7 @@ final class FleetRun implements WorkloadRun {
           new FleetSession(
               workload, system, options.senderCount, options.inFlightCount, progress, violations)) {
         preloadKeys(session, observer);
-        Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
+        Optional<Restart> restart = cluster.scheduleRestart(options, progress, violations);
         for (Rate rate : options.rates) {
           session.measureRate(
               rate,
@@ -86,7 +86,9 @@ final class FleetRun implements WorkloadRun {
               Duration.ofSeconds(options.durationSeconds),
               cluster.listServers());
         }
-        restart.ifPresent(NodeRestart::awaitReady);
+        if (restart.isPresent()) {
+ restart.get().awaitRecovery();
+}
         List<RateResult> results = session.verifyRun(directory.getServiceLogDirectory());
         rendezvous.mergeViolations(violations);
         return restart.map(each -> each.addFigures(results)).orElse(results);

@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks;
 
+import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.resources.ServerProcess;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.server.cluster.LocalCluster;
@@ -28,10 +29,17 @@ record MeasuredCluster(
   }
 
   /** Schedules the kill and the restart, if there are any. */
-  Optional<NodeRestart> scheduleRestart(BenchOptions options, PrintWriter progress) {
-    return localCluster == null || killSeconds == null
-        ? Optional.empty()
-        : Optional.of(new NodeRestart(localCluster, options, killSeconds, progress));
+  Optional<Restart> scheduleRestart(
+      BenchOptions options, PrintWriter progress, Violations violations)
+      throws InterruptedException {
+    if (localCluster == null || killSeconds == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        options.outageSeconds == 0
+            ? new NodeRestart(localCluster, options, killSeconds, progress)
+            : new ClusterOutage(
+                localCluster, clientConfiguration, options, killSeconds, progress, violations));
   }
 
   private static ServerProcess findProcess(LocalNode node) {

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The kill and the restart of {@code --kill-at}, and their figures. */
-final class NodeRestart {
+final class NodeRestart implements Restart {
   private static final int DOWNTIME_SECONDS = 5;
 
   /** The second of the first rate's measurement in which the node is killed. */
@@ -35,13 +35,13 @@ final class NodeRestart {
                 CompletableFuture.delayedExecutor(DOWNTIME_SECONDS, TimeUnit.SECONDS));
   }
 
-  /** Waits until the node is ready again. */
-  void awaitReady() {
+  @Override
+  public void awaitRecovery() {
     readyMillis.join();
   }
 
-  /** Returns {@code results} with the figures of the restart added to the first one. */
-  List<RateResult> addFigures(List<RateResult> results) {
+  @Override
+  public List<RateResult> addFigures(List<RateResult> results) {
     List<Long> maxMsBySecond = results.getFirst().measurement().callFreeMaxMsBySecond();
     progress.println("The longest call-free latency of each second, in ms: " + maxMsBySecond);
     Map<String, Number> figures = new LinkedHashMap<>();
@@ -56,9 +56,7 @@ final class NodeRestart {
           Collections.max(maxMsBySecond.subList(restartSecond, maxMsBySecond.size())));
     }
     figures.put("restart_ready_ms", readyMillis.join());
-    List<RateResult> extendedResults = new ArrayList<>(results);
-    extendedResults.set(0, results.getFirst().addFigures(figures));
-    return extendedResults;
+    return Restart.extendFirstResult(results, figures);
   }
 
   private static long measureStart(LocalCluster cluster, LocalNode node) {

@@ -129,7 +129,7 @@ final class SmallRun implements WorkloadRun {
           burst.setTimers(Duration.ofSeconds(options.warmUpSeconds));
         }
         var _ = rendezvous.exchangeValues("preloaded", Boolean.class, true);
-        Optional<NodeRestart> restart = cluster.scheduleRestart(options, progress);
+        Optional<Restart> restart = cluster.scheduleRestart(options, progress, violations);
         for (Rate rate : options.rates) {
           results.add(
               measureRate(generator, secondaryLoads, rendezvous, rate, cluster.listServers()));

@@ -6,7 +6,7 @@ import dev.dockslip.api.KeyedHandler;
 import java.time.Instant;
 
 /** Sets a timer for the time in its event, and emits its key, a number, when the timer fires. */
-final class ReminderHandler implements KeyedHandler<Long> {
+public final class ReminderHandler implements KeyedHandler<Long> {
   @Override
   public void onEvent(Context context, Long dueTime) {
     context.timers().set("reminder", Instant.ofEpochMilli(dueTime));

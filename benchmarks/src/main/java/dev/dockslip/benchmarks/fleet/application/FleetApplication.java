@@ -1,5 +1,6 @@
 package dev.dockslip.benchmarks.fleet.application;
 
+import dev.dockslip.benchmarks.workload.ReminderHandler;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
@@ -81,6 +82,8 @@ public final class FleetApplication implements ApplicationProvider {
         Application.builder()
             .addKeyType(SHIPMENTS, new FleetHandler(rules, allEndpoints))
             .addKeyType(RULES_QUERY, (context, _) -> context.reply(rules))
+            .addKeyType(WorkloadApplication.REMINDERS, new ReminderHandler())
+            .addOutput(WorkloadApplication.FIRED_REMINDERS, WorkloadApplication.SUBSCRIPTION)
             .addKeyType(WorkloadApplication.RENDEZVOUS, new RendezvousHandler());
     for (int index = 0; index < urls.length; index++) {
       URI uri = URI.create(urls[index].strip());

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.chaos.run;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.chaos.application.Invocation.Trigger;
@@ -170,6 +172,36 @@ public final class Statistics {
                 input.source().name().startsWith(loadPrefix)
                     && index.findDelivery(Trigger.EVENT, input.event().inputId()) != null)
         .count();
+  }
+
+  /** Returns the time of the first acknowledgement after {@code timeUs}. */
+  public long findFirstAcknowledgementUs(long timeUs) {
+    return history.acknowledgements().parallelStream()
+        .filter(outcome -> outcome.isDurable() && outcome.timeUs() > timeUs)
+        .mapToLong(Acknowledgement::timeUs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the time from which {@code load} has no backlog from before {@code timeUs}. Inputs of a
+   * partition are sent in order, so its backlog ends with the first one that takes at most {@code
+   * maxLatencyMs}. A partition without such an input counts with its last one.
+   */
+  public long findBacklogEndUs(String load, long timeUs, long maxLatencyMs) {
+    Map<Integer, Long> endTimesUs = new HashMap<>();
+    Set<Integer> currentPartitions = new HashSet<>();
+    for (Input input : history.inputs()) {
+      if (input.submitUs() > timeUs
+          && input.source().name().equals(load)
+          && !currentPartitions.contains(findPartition(input))) {
+        endTimesUs.put(findPartition(input), input.submitUs());
+        if (findAcknowledgementTimeUs(input) - input.submitUs() <= 1000 * maxLatencyMs) {
+          currentPartitions.add(findPartition(input));
+        }
+      }
+    }
+    return endTimesUs.values().stream().reduce(timeUs, Math::max);
   }
 
   /** Counts the timers that fired. */

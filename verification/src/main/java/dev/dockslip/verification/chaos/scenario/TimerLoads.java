@@ -1,5 +1,9 @@
 package dev.dockslip.verification.chaos.scenario;
 
+import dev.dockslip.verification.chaos.run.Statistics;
+import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
+import java.util.concurrent.CompletableFuture;
 import dev.dockslip.examples.freight.mock.ServiceName;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
@@ -17,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 /** Makes many timers due at once. */
 final class TimerLoads {
   private static final String LOAD_NAME = "timers";
+  private static final String PROBE_NAME = "probe";
+  private static final int PROBE_EVENTS_PER_SECOND = 200;
+  private static final long PROBE_WARM_UP_US = 3_000_000;
   private static final int NO_TEXTS = Integer.MAX_VALUE;
   private static final int TEXT_INTERVAL = 200;
   private static final int MAX_TEXTS_PER_SECOND = 1000;
@@ -68,48 +75,89 @@ final class TimerLoads {
         () -> {
           context.cluster().getNodes().parallelStream().forEach(LocalNode::kill);
           RunClock.sleepUntil(dueTimes.endUs());
-          context.cluster().startNodes();
-          long recoveryUs = RunClock.getTimeUs();
-          measurements.requireAtMost(
-              "drain_ms",
-              20_000,
-              statistics -> (statistics.findFiringInterval(LOAD_NAME).endUs() - recoveryUs) / 1000);
-          measurements.addFigure(
-              "first_firing_ms",
-              statistics ->
-                  (statistics.findFiringInterval(LOAD_NAME).startUs() - recoveryUs) / 1000);
-          addLatencyAfterCatchUp();
+          long startUs = RunClock.getTimeUs();
+          context.cluster().getNodes().forEach(LocalNode::start);
+          var probeStart = CompletableFuture.runAsync(this::startProbe, Thread.ofPlatform()::start);
+          context.cluster().awaitReady();
+          requireRecovery(startUs, /* readyUs= */ RunClock.getTimeUs());
+          probeStart.join();
+          context.sleepScaled(5);
+          context.awaitCatchUp();
           // The live load has to outlast the storm. The checkers report timers that never fire.
           HistoryRecorder recorder = context.run().getRecorder();
           var _ =
               RunClock.waitUntil(
                   () -> !recorder.hasArmedTimer(firstKey), Workload.PROGRESS_TIMEOUT);
+ context.sleepScaled(1);
         });
     measurements.requireAtLeast(
         "overdue_timer_count",
         timerCount,
         statistics -> statistics.countAcknowledgedBefore(LOAD_NAME, outageStartUs));
-    measurements.requireAtMost(
-        "live_p99_ms",
-        ScenarioContext.MAX_P99_MS,
-        statistics ->
-            statistics.computeP99Ms(Workload.LIVE_LOAD, statistics.findFiringInterval(LOAD_NAME)));
   }
 
-  /** Separates the delay that timers cause from that of the inputs held during the outage. */
-  private void addLatencyAfterCatchUp() {
-    context.sleepScaled(5);
-    context.awaitCatchUp();
-    long startUs = RunClock.getTimeUs();
-    long minEndUs = context.sleepScaled(1).endUs();
-    measurements.addFigure(
-        "live_p99_after_catch_up_ms",
+  /** Starts a producer that has held no input during the outage, as soon as it can connect. */
+  private void startProbe() {
+    Workload workload = context.workload();
+    int keyCount = context.chooseBySize(10_000, 100);
+    int firstKey = workload.allocateKeys(keyCount);
+    EventMix mix =
+        EventMixes.createStandard(
+            IntStream.range(firstKey, firstKey + keyCount).toArray(), Duration.ofSeconds(1));
+    workload.startLoad(workload.openClient(), Load.of(PROBE_NAME, mix, PROBE_EVENTS_PER_SECOND));
+  }
+
+  /** No limit counts from the first firing, so deferring the storm gains nothing. */
+  private void requireRecovery(long startUs, long readyUs) {
+    ToLongFunction<Statistics> firstAcknowledgementUs =
+        statistics -> statistics.findFirstAcknowledgementUs(startUs);
+    ToLongFunction<Statistics> drainEndUs =
+        statistics -> statistics.findFiringInterval(LOAD_NAME).endUs();
+    ToLongFunction<Statistics> resendEndUs =
         statistics ->
-            statistics.computeP99Ms(
-                Workload.LIVE_LOAD,
-                new Interval(
-                    startUs,
-                    Math.max(minEndUs, statistics.findFiringInterval(LOAD_NAME).endUs()))));
+            statistics.findBacklogEndUs(Workload.LIVE_LOAD, startUs, ScenarioContext.MAX_P99_MS);
+    ToLongFunction<Statistics> catchUpEndUs =
+        statistics ->
+            Math.max(drainEndUs.applyAsLong(statistics), resendEndUs.applyAsLong(statistics));
+
+    requireWithin("first_acknowledgement_ms", 6000, startUs, firstAcknowledgementUs);
+    measurements.addFigure("ready_ms", _ -> (readyUs - startUs) / 1000);
+    measurements.addFigure(
+        "first_firing_ms",
+        statistics -> (statistics.findFiringInterval(LOAD_NAME).startUs() - readyUs) / 1000);
+    requireWithin("drain_ms", 20_000, readyUs, drainEndUs);
+    requireWithin("resend_ms", 20_000, readyUs, resendEndUs);
+    requireWithin("catch_up_ms", 45_000, startUs, catchUpEndUs);
+    requireP99("live_p99_ms", ScenarioContext.MAX_P99_MS, Workload.LIVE_LOAD, resendEndUs, drainEndUs);
+    requireP99(
+        "probe_p99_ms",
+        250,
+        PROBE_NAME,
+        statistics -> firstAcknowledgementUs.applyAsLong(statistics) + PROBE_WARM_UP_US,
+        catchUpEndUs);
+  }
+
+  private void requireWithin(
+      String name, long maxMs, long startUs, ToLongFunction<Statistics> endUs) {
+    measurements.requireAtMost(
+        name, maxMs, statistics -> (endUs.applyAsLong(statistics) - startUs) / 1000);
+  }
+
+  /** The window lasts at least a second, also if {@code endUs} precedes {@code startUs}. */
+  private void requireP99(
+      String name,
+      long maxMs,
+      String load,
+      ToLongFunction<Statistics> startUs,
+      ToLongFunction<Statistics> endUs) {
+    measurements.requireAtMost(
+        name,
+        maxMs,
+        statistics -> {
+          long firstUs = startUs.applyAsLong(statistics);
+          long lastUs = Math.max(firstUs + 1_000_000, endUs.applyAsLong(statistics));
+          return statistics.computeP99Ms(load, new Interval(firstUs, lastUs));
+        });
   }
 
   /** Sets one timer on each of {@code timerCount} keys, and returns their due times. */
