@@ -92,6 +92,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [A million events a second](million-events.md)
 - [Reusing a dead node's id](node-id-reuse.md)
 - [A node's restart](startup.md)
+- [Slow nodes](slow-nodes.md)
 - [One online recovery, and starts that check the archive](recovery.md)
 - [Restored copies](restored-copies.md)
 - [The archive](archive.md)

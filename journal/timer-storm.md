@@ -159,3 +159,9 @@ preloaded. Only the core-seconds can be credited to the change.
 The last three changes were not measured alone. [Testing](../docs/testing.md#results) has the runs with all of them.
 Seed 8201 also passed beside a benchmark of 150,000 events/s on other cores and the same disk, which resembles the
 load during its failures: an outage of 13.8 s, a drain of 18.4 s and a live p99 of 45 ms.
+
+## What the scenario measures
+
+Its p99 once counted from the first firing. That rewarded a deferral, and without one it only measured the inputs that had been held for the outage.
+Every figure now counts from the nodes' start or readiness. The resend ends when each partition has acknowledged one input within 100 ms. A
+system could postpone that moment, so it has the drain's limit of 20 s, and a second producer without a backlog is measured throughout.

@@ -279,7 +279,8 @@ final class BenchOptions {
     }
     rejectOptions(parsed, SMALL_WORKLOAD_OPTIONS);
     if (burstTimerCount != null && outageSeconds == 0) {
-      throw new IllegalArgumentException("--workload fleet excludes --timer-burst without --outage");
+      throw new IllegalArgumentException(
+          "--workload fleet excludes --timer-burst without --outage");
     }
     rejectOptions(parsed, listOptionNames(new SecondaryOptions()));
     if (distribution == Distribution.HUB) {

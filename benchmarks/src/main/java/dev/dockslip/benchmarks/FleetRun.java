@@ -87,8 +87,8 @@ final class FleetRun implements WorkloadRun {
               cluster.listServers());
         }
         if (restart.isPresent()) {
- restart.get().awaitRecovery();
-}
+          restart.get().awaitRecovery();
+        }
         List<RateResult> results = session.verifyRun(directory.getServiceLogDirectory());
         rendezvous.mergeViolations(violations);
         return restart.map(each -> each.addFigures(results)).orElse(results);

@@ -1,7 +1,7 @@
 package dev.dockslip.benchmarks;
 
-import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.resources.ServerProcess;
+import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;

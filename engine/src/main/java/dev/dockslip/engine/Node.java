@@ -260,6 +260,7 @@ public final class Node {
     partitions.tick(nowNanos, shortages, getMaxRowBytes());
     archivedIntents.tick(nowNanos, partitions.getPlacement());
     backgroundBudget.tick(nowNanos);
+    replication.setInputDelayed(backgroundBudget.isMostInputDelayed());
     callScheduler.tick();
     deployments.tick(nowNanos);
     shutdown.tick(nowNanos, partitions.getPlacement());

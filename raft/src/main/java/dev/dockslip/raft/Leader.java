@@ -63,7 +63,9 @@ final class Leader implements Role {
     if (context.getHealth() == Health.STALLED) {
       replicators.stream()
           .filter(replicator -> isVoter(replicator) && replicator.canTakeOver())
-          .min(Comparator.comparing(Replicator::getHealth))
+          .min(
+              Comparator.comparing(Replicator::getHealth)
+                  .thenComparing(replicator -> replicator.followerId != context.firstSuccessorId))
           .ifPresent(replicator -> startTransfer(replicator.followerId));
     } else if (transferTargetId == 0
         && preferred != null
@@ -170,6 +172,15 @@ final class Leader implements Role {
     return stable.isEmpty() ? inSync : stable;
   }
 
+  List<Integer> listHealthyFollowers() {
+    long minContactTime = context.timer.getRunningTime() - Timeouts.DEAD_VOTER;
+    return replicators.stream()
+        .filter(replicator -> isVoter(replicator) && replicator.isHealthy())
+        .filter(replicator -> replicator.getContactTime() >= minContactTime)
+        .map(replicator -> replicator.followerId)
+        .toList();
+  }
+
   boolean hasRespondingLearner() {
     long minContactTime = context.timer.getRunningTime() - Timeouts.DEAD_VOTER;
     return replicators.stream()
@@ -216,7 +227,9 @@ final class Leader implements Role {
     return getQuorumValue(Timeouts.LEASE, Replicator::getRemainingLease);
   }
 
-  /** Returns whether {@code followerId} has a slow link, unlike another that is in sync. */
+  /**
+   * Returns whether {@code followerId} is slow or has a slow link, unlike another that is in sync.
+   */
   private boolean isDistant(int followerId) {
     IntPredicate isNear =
         id ->

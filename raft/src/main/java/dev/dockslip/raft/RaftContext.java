@@ -20,6 +20,7 @@ final class RaftContext {
 
   private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
   int preferredLeaderId;
+  int firstSuccessorId;
   long preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY;
 
   /** The sender of the latest append, unless this replica has led since. */

@@ -261,6 +261,19 @@ public final class RaftNode {
     context.preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY + extraDelayNanos;
   }
 
+  /** Sets the voter that takes over if this leader's disk stalls, unless another is healthier. */
+  public void setFirstSuccessor(int nodeId) {
+    context.firstSuccessorId = nodeId;
+  }
+
+  /**
+   * Returns the other voters that have last reported to be healthy, or none unless this replica
+   * leads. Unlike {@link #listSuccessors}, this ignores a lag, which a slow leader causes itself.
+   */
+  public List<Integer> listHealthyFollowers() {
+    return context.getRole() instanceof Leader leader ? leader.listHealthyFollowers() : List.of();
+  }
+
   /** Returns the voters that respond and keep up, with this one first, or none unless it leads. */
   public List<Integer> listInSyncVoters() {
     return context.getRole() instanceof Leader leader ? leader.listInSyncVoters() : List.of();

@@ -36,7 +36,7 @@ public interface RaftTransport {
     return false;
   }
 
-  /** Returns whether the link from {@code nodeId} was recently too slow for a leader. */
+  /** Returns whether {@code nodeId}, or the link from it, was recently too slow for a leader. */
   default boolean isDegraded(int nodeId) {
     return false;
   }

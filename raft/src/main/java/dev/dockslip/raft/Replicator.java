@@ -177,11 +177,12 @@ final class Replicator {
         && nextIndex > context.log.getLastIndex();
   }
 
+  boolean isHealthy() {
+    return health == Health.HEALTHY && !isProbing;
+  }
+
   private boolean isReady() {
-    return health == Health.HEALTHY
-        && !isProbing
-        && receiveLag.isKeepingUp()
-        && durableLag.isKeepingUp();
+    return isHealthy() && receiveLag.isKeepingUp() && durableLag.isKeepingUp();
   }
 
   private boolean canSendEntries() {

@@ -33,6 +33,7 @@ import dev.dockslip.storage.state.RocksDbStateStore;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -235,6 +236,9 @@ public final class DockslipServer implements AutoCloseable {
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
     closeActions.push(() -> handOverLeadership(node));
     eventLoop.execute(() -> readiness.startSampling(node));
+    new IdleCpuSampler(Path.of("/proc"))
+        .startSampling(
+            startThreadPool("idle-cpu", 1), eventLoop, node.getReplication()::addIdleCpuSample);
     httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
         "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",

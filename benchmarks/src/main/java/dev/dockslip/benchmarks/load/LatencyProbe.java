@@ -67,8 +67,7 @@ public final class LatencyProbe implements AutoCloseable {
 
   private void submitNextEvent() {
     long dueNanos = startNanos + latencyNanos.size() * INTERVAL.toNanos();
-    latencyNanos.add(
-        submitEvent(latencyNanos.size()).thenApply(_ -> System.nanoTime() - dueNanos));
+    latencyNanos.add(submitEvent(latencyNanos.size()).thenApply(_ -> System.nanoTime() - dueNanos));
   }
 
   private CompletableFuture<Outcome> submitEvent(int index) {

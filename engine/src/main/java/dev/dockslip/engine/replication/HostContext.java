@@ -42,6 +42,7 @@ final class HostContext {
   final PeerLiveness peerLiveness = new PeerLiveness(this::onPeerDown);
   final ClockEstimator clockEstimator = new ClockEstimator();
   final SurvivorClock survivorClock;
+  final SlowNodeDetector slowNodeDetector;
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, RetainedCopy> retainedCopies = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();
@@ -104,6 +105,7 @@ final class HostContext {
     this.proposals = new ProposalBatcher(loop);
     this.metadata = new NodeMetadata(logStore);
     this.survivorClock = new SurvivorClock(loop::getNanoTime, environment.wallClockNanos());
+    this.slowNodeDetector = new SlowNodeDetector(this);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
     extendedLeaseMarker = new ExtendedLeaseMarker(logStore, metadata);
@@ -230,6 +232,16 @@ final class HostContext {
   /** Returns whether the placement has a group with replicas on this node and on {@code peerId}. */
   boolean isReplicationPeer(int peerId) {
     return replicationPeerIds.contains(peerId);
+  }
+
+  Set<Integer> getReplicationPeerIds() {
+    return replicationPeerIds;
+  }
+
+  /** Returns null unless the link to {@code peerId} is established. */
+  @Nullable LinkMeter findLinkMeter(int peerId) {
+    OutboundLink link = outboundLinks.get(peerId);
+    return link == null ? null : link.findMeter();
   }
 
   /** Returns whether {@code peerId} was removed, so that nothing that it sends takes effect. */

@@ -133,6 +133,7 @@ final class InboundLink implements PeerConnections.Handler {
     hasReceivedSinceTick = true;
     switch (message) {
       case Progress progress -> handleProgress(progress.position());
+      case Raft raft when raft.message() instanceof Message.Append && hasPeerSteppedDown() -> {}
       case Raft raft -> {
         PartitionReplica replica = host.findSharedReplica(raft.partition(), peerId);
         if (!RetainedCopy.handleMessage(host, peerId, raft) && replica != null) {
@@ -184,6 +185,11 @@ final class InboundLink implements PeerConnections.Handler {
         || message instanceof Message.AppendRejected;
   }
 
+  /** Its heartbeats would postpone the elections until the link's queue is empty. */
+  private boolean hasPeerSteppedDown() {
+    return host.slowNodeDetector.getPeerReport(peerId).hasSteppedDown();
+  }
+
   private void handlePing(Ping ping) {
     host.getPeerDelay(peerId)
         .addPing(
@@ -200,7 +206,11 @@ final class InboundLink implements PeerConnections.Handler {
   }
 
   private void sendPong(Ping ping) {
-    sendReply(new Pong(ping.timestamp(), host.environment.wallClockNanos().getAsLong()));
+    sendReply(
+        new Pong(
+            ping.timestamp(),
+            host.environment.wallClockNanos().getAsLong(),
+            host.slowNodeDetector.createReport(peerId)));
   }
 
   private void reportDelay() {
@@ -213,7 +223,8 @@ final class InboundLink implements PeerConnections.Handler {
     // it.
     long delayNanos =
         Math.max(now - delayStartNanos, host.getPeerDelay(peerId).getQueueingNanos(now));
-    boolean postponesElection = host.queueingLimit.checkDelay(peerId, delayNanos, now);
+    boolean postponesElection =
+        host.queueingLimit.checkDelay(peerId, delayNanos, now) && !hasPeerSteppedDown();
     pingCountsByGroup.values().removeIf(count -> pingCount - count >= SILENT_GROUP_PING_COUNT);
     for (int group : pingCountsByGroup.keySet()) {
       PartitionReplica replica = host.findSharedReplica(group, peerId);

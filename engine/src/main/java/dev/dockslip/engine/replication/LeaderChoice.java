@@ -31,6 +31,7 @@ final class LeaderChoice {
   /** The index of this partition among those that have the same preferred leader. */
   private int rank;
 
+  private int ticksWithoutSuccessor;
   private boolean hasStartedHandover;
   private boolean isPrepared;
   private long targetDeadlineNanos;
@@ -59,28 +60,49 @@ final class LeaderChoice {
     rank = Math.max(0, preferredPartitions.indexOf(group));
     raft.setPreferredLeader(
         preferredId, rank == 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
+    raft.setFirstSuccessor(findFirstSuccessor(host.nodeId));
+  }
+
+  /** Returns whether this replica campaigns first when {@code leaderId} is down. */
+  boolean isFirstSuccessorOf(int leaderId) {
+    return host.nodeId == findFirstSuccessor(leaderId);
   }
 
   /**
-   * Returns whether this replica campaigns first when {@code leaderId} is down. That is the
-   * preferred leader, and otherwise the followers take turns, which divides a node's partitions.
+   * Returns the preferred leader, unless that is {@code leaderId}. The followers then take turns,
+   * which divides a node's partitions.
    */
-  boolean isFirstSuccessorOf(int leaderId) {
+  private int findFirstSuccessor(int leaderId) {
     List<Integer> followerIds = replicaIds.stream().filter(id -> id != leaderId).sorted().toList();
     int preferredId = replicaIds.getFirst();
-    return host.nodeId
-        == (preferredId == leaderId ? followerIds.get(rank % followerIds.size()) : preferredId);
+    return preferredId == leaderId && !followerIds.isEmpty()
+        ? followerIds.get(rank % followerIds.size())
+        : preferredId;
   }
 
+  /** A slow node stays in sync while its group has a leader, so that moves do not wait for it. */
   boolean avoidsLeadership(ReplicaListener stateMachine) {
-    return host.isHandingOver || host.isDiskSpaceLow || stateMachine.isStalled();
+    return host.isHandingOver
+        || host.isDiskSpaceLow
+        || stateMachine.isStalled()
+        || (host.slowNodeDetector.isSlow() && (raft.isLeader() || raft.getLeaderId() == 0));
   }
 
   void tick(ReplicaListener stateMachine) {
-    if (avoidsLeadership(stateMachine) && !raft.listSuccessors().isEmpty()) {
-      List<Integer> successors = raft.listSuccessors();
+    if (host.slowNodeDetector.hasSteppedDown()) {
+      raft.stepDown();
+    }
+    if (!raft.isLeader() || !avoidsLeadership(stateMachine)) {
+      ticksWithoutSuccessor = 0;
+      return;
+    }
+    List<Integer> successors = raft.listSuccessors();
+    ticksWithoutSuccessor = successors.isEmpty() ? ticksWithoutSuccessor + 1 : 0;
+    if (!successors.isEmpty()) {
       raft.transferLeadership(successors.get(group % successors.size()));
       hasStartedHandover = host.isHandingOver;
+    } else if (raft.listHealthyFollowers().size() >= raft.getMembership().getQuorumSize()) {
+      host.slowNodeDetector.onSuccessorMissing(ticksWithoutSuccessor);
     }
   }
 

@@ -61,6 +61,10 @@ final class OutboundLink implements PeerConnections.Handler {
 
   private State state = State.DISCONNECTED;
   private @Nullable Connection connection;
+
+  /** Set while the link is established. */
+  private @Nullable LinkMeter meter;
+
   private String connectedAddress = "";
   private ByteWriter frame = new ByteWriter();
   private boolean isFlushScheduled;
@@ -140,6 +144,7 @@ final class OutboundLink implements PeerConnections.Handler {
     if (state == State.AWAITING_FSYNC
         && host.logStore.getDurablePosition() >= host.requiredPosition) {
       state = State.ESTABLISHED;
+      meter = new LinkMeter(host.loop.getNanoTime());
       connectingTicks = 0;
       logIfReplicating("Node {} is connected to node {}");
       sendPing();
@@ -152,6 +157,10 @@ final class OutboundLink implements PeerConnections.Handler {
 
   boolean isEstablished() {
     return state == State.ESTABLISHED;
+  }
+
+  @Nullable LinkMeter findMeter() {
+    return meter;
   }
 
   /** Returns whether entries may be sent. If not, {@link #resumeBlockedReplicas} follows up. */
@@ -268,6 +277,9 @@ final class OutboundLink implements PeerConnections.Handler {
       case Pong pong when now - pong.timestamp() >= 0 -> {
         host.clockEstimator.addSample(peerId, pong.timestamp(), pong.wallClockNanos(), now);
         host.getPeerDelay(peerId).addPong(pong.timestamp(), now);
+        if (meter != null) {
+          meter.addPong(pong, now);
+        }
       }
       case PlacementUpdate _ when host.isRemoved(peerId) -> {}
       case PlacementUpdate update -> host.handlePlacementUpdate(requireNonNull(connection), update);
@@ -288,6 +300,7 @@ final class OutboundLink implements PeerConnections.Handler {
     }
     state = State.DISCONNECTED;
     connection = null;
+    meter = null;
     host.getPeerDelay(peerId).clearRoundTrip();
     frame.clear();
     pendingMessages.clear();
@@ -362,7 +375,11 @@ final class OutboundLink implements PeerConnections.Handler {
     if (roundTripNanos > Timeouts.BASE_ROUND_TRIP) {
       sendWithNextFrame(new PeerMessage.RoundTrip(roundTripNanos));
     }
-    send(new Ping(host.loop.getNanoTime(), host.placement.version()));
+    long nowNanos = host.loop.getNanoTime();
+    if (meter != null) {
+      meter.addPing(nowNanos, frame.getSize());
+    }
+    send(new Ping(nowNanos, host.placement.version()));
   }
 
   private void scheduleFlush() {
@@ -383,6 +400,7 @@ final class OutboundLink implements PeerConnections.Handler {
     byte[] bytes = frame.toByteArray();
     backlogBytes = target.isWritable() ? 0 : backlogBytes + bytes.length;
     frame = bytes.length > 4 * TARGET_FRAME_BYTES ? new ByteWriter() : frame.clear();
+    requireNonNull(meter).addSentBytes(bytes.length);
     target.send(bytes);
   }
 }

@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplica.class);
 
+  private static final int LOAD_DECAY_TICKS = 16;
+
   private final HostContext host;
   private final PartitionLog log;
   private final RetainedJournal journal;
@@ -53,6 +55,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   private long checkpointIndex;
   private long releasedIndex;
+  private long recentCommandBytes;
 
   /** The term of the last {@code onElected} that no {@code onSteppedDown} has followed, or 0. */
   private long announcedTerm;
@@ -125,6 +128,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   void tick(long now, boolean isDiskStalled) {
+    recentCommandBytes -= recentCommandBytes / LOAD_DECAY_TICKS;
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
     boolean isLagging =
@@ -423,6 +427,15 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     scheduleFlush();
   }
 
+  List<Integer> listHealthyFollowers() {
+    return raft.listHealthyFollowers();
+  }
+
+  /** Returns a measure of what this replica has proposed in about the last second. */
+  long getRecentCommandBytes() {
+    return recentCommandBytes;
+  }
+
   PartitionStatus getStatus() {
     return new PartitionStatus(
         partition.id(),
@@ -450,6 +463,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   public boolean appendCommand(long term, byte[] command) {
     boolean isAppended = isRunning() && raft.propose(term, command);
     if (isAppended) {
+      recentCommandBytes += command.length;
       scheduleFlush();
     }
     return isAppended;

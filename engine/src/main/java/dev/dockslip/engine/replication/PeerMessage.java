@@ -106,8 +106,8 @@ sealed interface PeerMessage {
   /** Carries the sender's monotonic time. */
   record Ping(long timestamp, long placementVersion) implements PeerMessage {}
 
-  /** Returns a ping's timestamp with the responder's wall clock. */
-  record Pong(long timestamp, long wallClockNanos) implements PeerMessage {}
+  /** Returns a ping's timestamp with the responder's wall clock and speed. */
+  record Pong(long timestamp, long wallClockNanos, SpeedReport report) implements PeerMessage {}
 
   /** The leader of {@code term} offers its rows as of the entry {@code checkpoint}. */
   record SnapshotOffer(int partition, long term, Checkpoint checkpoint) implements PeerMessage {}
@@ -204,7 +204,12 @@ sealed interface PeerMessage {
               .writeLong(ping.timestamp())
               .writeVarint(ping.placementVersion());
       case Pong pong ->
-          writer.writeEnum(Tag.PONG).writeLong(pong.timestamp()).writeLong(pong.wallClockNanos());
+          pong.report()
+              .write(
+                  writer
+                      .writeEnum(Tag.PONG)
+                      .writeLong(pong.timestamp())
+                      .writeLong(pong.wallClockNanos()));
       case SnapshotOffer offer ->
           writer
               .writeEnum(Tag.SNAPSHOT_OFFER)
@@ -245,7 +250,7 @@ sealed interface PeerMessage {
               reader.readVarint(),
               reader.readInt());
       case PING -> new Ping(reader.readLong(), reader.readVarint());
-      case PONG -> new Pong(reader.readLong(), reader.readLong());
+      case PONG -> new Pong(reader.readLong(), reader.readLong(), SpeedReport.read(reader));
       case SNAPSHOT_OFFER -> readOffer(reader);
       case PLACEMENT_UPDATE -> new PlacementUpdate(reader.readBytes());
       case JOURNAL_CHUNK -> new JournalChunk(RaftMessageCodec.readCommittedEntries(reader));

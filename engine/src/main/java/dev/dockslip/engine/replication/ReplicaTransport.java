@@ -43,7 +43,7 @@ final class ReplicaTransport implements RaftTransport {
 
   @Override
   public boolean permitsCampaign() {
-    return replica.getArchiveCheck().permitsCampaign();
+    return replica.getArchiveCheck().permitsCampaign() && !host.slowNodeDetector.hasSteppedDown();
   }
 
   @Override
@@ -68,7 +68,8 @@ final class ReplicaTransport implements RaftTransport {
 
   @Override
   public boolean isDegraded(int nodeId) {
-    return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
+    return host.slowNodeDetector.getPeerReport(nodeId).isSlow()
+        || host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
   }
 
   @Override

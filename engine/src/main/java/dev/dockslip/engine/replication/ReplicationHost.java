@@ -206,6 +206,16 @@ public final class ReplicationHost {
     host.isDiskSpaceLow = isLow;
   }
 
+  /** Tells the {@link SlowNodeDetector} whether most of this node's input waits. */
+  public void setInputDelayed(boolean isDelayed) {
+    host.slowNodeDetector.setInputDelayed(isDelayed);
+  }
+
+  /** Tells the {@link SlowNodeDetector} for how much of the recent time the CPUs were idle. */
+  public void addIdleCpuSample(int percent) {
+    host.slowNodeDetector.addIdleCpuSample(percent);
+  }
+
   /** While {@code isExhausted}, the node abandons the snapshots that it receives. */
   public void setDiskReserveExhausted(boolean isExhausted) {
     host.isDiskReserveExhausted = isExhausted;
@@ -406,6 +416,7 @@ public final class ReplicationHost {
     host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, host.loop.getNanoTime());
     diskMonitor.tick();
     boolean isDiskStalled = diskMonitor.isStalled();
+    host.slowNodeDetector.tick(now);
     host.extendedLeaseMarker.tick();
     inboundConnections.tick();
     host.outboundLinks.values().forEach(OutboundLink::tick);
@@ -479,6 +490,7 @@ public final class ReplicationHost {
       host.loop.runGuarded(
           () -> {
             long now = host.loop.getNanoTime();
+            host.slowNodeDetector.onDurable(position, now);
             host.outboundLinks.values().forEach(OutboundLink::onDurable);
             for (PartitionReplica replica : host.replicas.values()) {
               replica.onDurable(now, position);

@@ -25,6 +25,9 @@ public final class BackgroundBudget {
   /** Long enough for the delayed commits of one budget to end in the next period. */
   private static final long PERIOD_NANOS = 3 * MAX_DELAY_NANOS / 2;
 
+  /** A saturated node commits in bursts, with up to this many periods between them. */
+  private static final int MAX_EMPTY_PERIOD_COUNT = 10;
+
   /** Undoes a halving in about half a second. */
   private static final double GROWTH_FACTOR = 1.04;
 
@@ -39,6 +42,9 @@ public final class BackgroundBudget {
   private volatile long baseLatencyNanos = Long.MAX_VALUE - BASE_GROWTH_NANOS;
   private volatile double coreCount = Double.POSITIVE_INFINITY;
   private long periodStartNanos;
+
+  /** For how many more periods without a commit most input counts as delayed. */
+  private int delayedPeriodCount;
 
   public BackgroundBudget(int workerThreadCount, IntSupplier leaderCount, long nowNanos) {
     this.workerThreadCount = workerThreadCount;
@@ -70,6 +76,11 @@ public final class BackgroundBudget {
     return Math.min(1, coreCount / getLeaderCount());
   }
 
+  /** Returns whether most of the latest commits were delayed. Called on the event loop. */
+  public boolean isMostInputDelayed() {
+    return delayedPeriodCount > 0;
+  }
+
   /** Lowers the budget to its floor, before a backlog is released. Called on the event loop. */
   public void resetToFloor() {
     coreCount = computeFloor();
@@ -88,7 +99,13 @@ public final class BackgroundBudget {
     }
 
     double ceiling = Math.max(workerThreadCount, getLeaderCount());
-    if (delayedCount.sumThenReset() > MAX_DELAYED_FRACTION * periodCommitCount) {
+    long periodDelayedCount = delayedCount.sumThenReset();
+    if (periodCommitCount == 0) {
+      delayedPeriodCount = Math.max(0, delayedPeriodCount - 1);
+    } else {
+      delayedPeriodCount = 2 * periodDelayedCount > periodCommitCount ? MAX_EMPTY_PERIOD_COUNT : 0;
+    }
+    if (periodDelayedCount > MAX_DELAYED_FRACTION * periodCommitCount) {
       coreCount = Math.max(computeFloor(), Math.min(coreCount, countUsableThreads()) / 2);
     } else {
       coreCount = coreCount < ceiling ? coreCount * GROWTH_FACTOR : Double.POSITIVE_INFINITY;

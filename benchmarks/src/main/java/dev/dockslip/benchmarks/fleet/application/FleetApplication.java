@@ -1,6 +1,5 @@
 package dev.dockslip.benchmarks.fleet.application;
 
-import dev.dockslip.benchmarks.workload.ReminderHandler;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
@@ -11,6 +10,7 @@ import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.benchmarks.workload.ReminderHandler;
 import dev.dockslip.benchmarks.workload.RendezvousHandler;
 import dev.dockslip.benchmarks.workload.WorkloadApplication;
 import dev.dockslip.examples.freight.FreightApplication;

@@ -2,8 +2,10 @@ package dev.dockslip.verification.chaos.fault;
 
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.server.cluster.LoopbackPorts;
+import dev.dockslip.verification.chaos.history.RunClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,9 @@ import java.util.Map;
 
 /** One {@link TcpProxy} for each ordered pair of nodes, so that each direction can be cut. */
 public final class PeerNetwork implements AutoCloseable {
+  /** Lets heartbeats pass, also if the nodes have stalled while the traffic was measured. */
+  private static final double MIN_BYTES_PER_SECOND = 32 << 10;
+
   private record Direction(int sourceNodeId, int targetNodeId) {}
 
   private final Map<Direction, Gate> gates = new HashMap<>();
@@ -31,9 +36,29 @@ public final class PeerNetwork implements AutoCloseable {
     cutDirection(second, first);
   }
 
-  /** Ends all cuts. The bytes that they held arrive late. */
+  /** Limits each link of {@code node}, in both directions, to {@code fraction} of its traffic. */
+  public void narrowLinks(LocalNode node, double fraction) {
+    Map<Gate, Long> startBytesByGate = new HashMap<>();
+    gates.forEach(
+        (direction, gate) -> {
+          if (direction.sourceNodeId() == node.getId()
+              || direction.targetNodeId() == node.getId()) {
+            startBytesByGate.put(gate, gate.getPassedBytes());
+          }
+        });
+    RunClock.sleepFor(Duration.ofSeconds(1));
+    startBytesByGate.forEach(
+        (gate, startBytes) ->
+            gate.setBytesPerSecond(
+                Math.max(MIN_BYTES_PER_SECOND, fraction * (gate.getPassedBytes() - startBytes))));
+  }
+
+  /** Ends all cuts and limits. The bytes that they held arrive late. */
   public void healLinks() {
-    gates.values().forEach(gate -> gate.setOpen(true));
+    for (Gate gate : gates.values()) {
+      gate.setOpen(true);
+      gate.setBytesPerSecond(Double.POSITIVE_INFINITY);
+    }
   }
 
   @Override

@@ -33,7 +33,9 @@ public final class SystemCallFaults {
     /** Writes and fsyncs block. */
     STALLED,
     /** Every fsync fails. */
-    FSYNC_FAILS
+    FSYNC_FAILS,
+    /** Every fsync takes 100 ms longer. */
+    SLOW
   }
 
   private final Path library;

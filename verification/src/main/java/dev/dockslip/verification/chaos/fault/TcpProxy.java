@@ -92,8 +92,8 @@ public final class TcpProxy implements AutoCloseable {
         destination) {
       int length;
       do {
-        length = source.read(buffer.clear());
-        gate.awaitOpen();
+        length = source.read(buffer.clear().limit(Math.min(BUFFER_BYTES, gate.getMaxChunkBytes())));
+        gate.awaitPassage(buffer.position());
         // On a virtual thread, even a blocking channel writes only what its send buffer takes.
         buffer.flip();
         while (buffer.hasRemaining()) {

@@ -1,7 +1,5 @@
 package dev.dockslip.verification.chaos.run;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.chaos.application.Invocation.Trigger;
@@ -15,8 +13,10 @@ import dev.dockslip.verification.chaos.load.InterfaceClients;
 import dev.dockslip.verification.chaos.load.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -27,6 +27,7 @@ public enum Scenario {
   PARTITION,
   DISK,
   CLOCK,
+  SLOW_NODE,
   TIMERS,
   TIMER_STORM,
   HOT_KEY,
@@ -91,6 +92,7 @@ public enum Scenario {
       case PARTITION -> new NetworkFaults(context).runScenario();
       case DISK -> new DiskFaults(context).runScenario();
       case CLOCK -> new ClockFaults(context).runScenario();
+      case SLOW_NODE -> new SlowNodeFaults(context).runScenario();
       case TIMERS -> new TimerLoads(context).runHealthyScenario();
       case TIMER_STORM -> new TimerLoads(context).runStormScenario();
       case HOT_KEY -> new HotKeyLoad(context).runScenario();
@@ -139,6 +141,7 @@ public enum Scenario {
     }
     boolean usesProxies =
         this == PARTITION
+            || this == SLOW_NODE
             || this == RANDOM
             || this == OPERATOR
             || (this == INTERFACES && !settings.isShort());

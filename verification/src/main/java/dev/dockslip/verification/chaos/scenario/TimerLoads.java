@@ -1,9 +1,5 @@
 package dev.dockslip.verification.chaos.scenario;
 
-import dev.dockslip.verification.chaos.run.Statistics;
-import java.util.stream.IntStream;
-import java.util.function.ToLongFunction;
-import java.util.concurrent.CompletableFuture;
 import dev.dockslip.examples.freight.mock.ServiceName;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.history.HistoryRecorder;
@@ -15,8 +11,12 @@ import dev.dockslip.verification.chaos.load.Load;
 import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Measurements;
+import dev.dockslip.verification.chaos.run.Statistics;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Makes many timers due at once. */
 final class TimerLoads {
@@ -88,7 +88,7 @@ final class TimerLoads {
           var _ =
               RunClock.waitUntil(
                   () -> !recorder.hasArmedTimer(firstKey), Workload.PROGRESS_TIMEOUT);
- context.sleepScaled(1);
+          context.sleepScaled(1);
         });
     measurements.requireAtLeast(
         "overdue_timer_count",
@@ -128,7 +128,8 @@ final class TimerLoads {
     requireWithin("drain_ms", 20_000, readyUs, drainEndUs);
     requireWithin("resend_ms", 20_000, readyUs, resendEndUs);
     requireWithin("catch_up_ms", 45_000, startUs, catchUpEndUs);
-    requireP99("live_p99_ms", ScenarioContext.MAX_P99_MS, Workload.LIVE_LOAD, resendEndUs, drainEndUs);
+    requireP99(
+        "live_p99_ms", ScenarioContext.MAX_P99_MS, Workload.LIVE_LOAD, resendEndUs, drainEndUs);
     requireP99(
         "probe_p99_ms",
         250,

@@ -140,7 +140,8 @@ public final class SimulatedConnection implements Connection {
             + network.getDelayNanos(process.getHost())
             + network.getDelayNanos(remoteHost);
     long startNanos = Math.max(transmissionEndNanos, simulator.getNowNanos());
-    transmissionEndNanos = startNanos + network.computeTransmissionNanos(frame.length);
+    transmissionEndNanos =
+        startNanos + network.computeTransmissionNanos(process.getHost(), remoteHost, frame.length);
     for (long nanos = startNanos + PARTIAL_FRAME_INTERVAL_NANOS;
         nanos < transmissionEndNanos;
         nanos += PARTIAL_FRAME_INTERVAL_NANOS) {

@@ -46,6 +46,7 @@ public final class SimulatedNetwork {
   private final Set<String> poweredOffHosts = new HashSet<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final Map<String, Long> delayNanosByHost = new HashMap<>();
+  private final Map<Link, Double> bytesPerSecondByLink = new HashMap<>();
   private final Map<String, Long> sentBytesByServerAddress = new HashMap<>();
   private int connectionCount;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
@@ -123,6 +124,11 @@ public final class SimulatedNetwork {
     this.bytesPerSecond = bytesPerSecond;
   }
 
+  /** Like {@link #limitBandwidth}, for what {@code sourceHost} sends to {@code targetHost}. */
+  public void limitLinkBandwidth(String sourceHost, String targetHost, double linkBytesPerSecond) {
+    bytesPerSecondByLink.put(new Link(sourceHost, targetHost), linkBytesPerSecond);
+  }
+
   /** Adds {@code delay} to each later frame that {@code host} sends or receives. */
   public void setDelay(String host, Duration delay) {
     delayNanosByHost.put(host, delay.toNanos());
@@ -148,8 +154,12 @@ public final class SimulatedNetwork {
     sentBytesByServerAddress.merge(serverAddress, byteCount, Long::sum);
   }
 
-  long computeTransmissionNanos(int byteCount) {
-    return (long) (byteCount * 1e9 / bytesPerSecond);
+  long computeTransmissionNanos(String sourceHost, String targetHost, int byteCount) {
+    double rate =
+        bytesPerSecondByLink.isEmpty()
+            ? bytesPerSecond
+            : bytesPerSecondByLink.getOrDefault(new Link(sourceHost, targetHost), bytesPerSecond);
+    return (long) (byteCount * 1e9 / rate);
   }
 
   boolean isReachable(String sourceHost, String targetHost) {

@@ -17,6 +17,7 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.Shortage;
+import dev.dockslip.raft.Timeouts;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
@@ -60,6 +61,7 @@ public final class SimulatedNode {
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
+  private long diskDelayNanos;
   private long diskStalledUntilNanos;
   private long extraSyncCount;
   private SimulatedWorkerScheduler.Costs workerCosts = SimulatedWorkerScheduler.Costs.NONE;
@@ -163,6 +165,11 @@ public final class SimulatedNode {
   /** Delays every disk operation that starts within {@code durationNanos} until their end. */
   public void stallDisk(long durationNanos) {
     diskStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  /** Adds {@code delayNanos} to every later disk operation. */
+  public void setDiskDelay(long delayNanos) {
+    diskDelayNanos = delayNanos;
   }
 
   /** Lets the log report a completed fsync, although its write is still delayed. */
@@ -313,6 +320,13 @@ public final class SimulatedNode {
     return requireNonNull(node).getMetrics();
   }
 
+  /** Makes the running process see that its CPUs are idle for {@code percent} of the time. */
+  public void setIdleCpuPercent(int percent) {
+    SimulatedProcess currentProcess = requireNonNull(process);
+    requireNonNull(node).getReplication().addIdleCpuSample(percent);
+    currentProcess.schedule(Timeouts.TICK, () -> setIdleCpuPercent(percent));
+  }
+
   /** Starts a graceful stop of the process, if there is one. */
   public void startHandover() {
     if (process != null && node != null) {
@@ -449,6 +463,7 @@ public final class SimulatedNode {
 
   private long drawDiskLatencyNanos() {
     return Math.max(0, diskStalledUntilNanos - simulator.getNowNanos())
+        + diskDelayNanos
         + simulator.drawNanos(
             MIN_DISK_LATENCY_MILLIS, cluster.getConfiguration().maxDiskLatencyMillis());
   }

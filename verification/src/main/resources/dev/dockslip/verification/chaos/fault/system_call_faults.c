@@ -16,7 +16,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum disk_mode { HEALTHY, FULL, STALLED, FSYNC_FAILS };
+enum disk_mode { HEALTHY, FULL, STALLED, FSYNC_FAILS, SLOW };
 
 struct control {
   int64_t clock_offset_seconds;
@@ -68,7 +68,9 @@ static bool fails_write(int descriptor, off64_t offset, size_t length) {
 
 // Returns whether an fsync fails, and then sets errno.
 static bool fails_sync(int descriptor) {
-  if (await_disk(descriptor) != FSYNC_FAILS) return false;
+  enum disk_mode mode = await_disk(descriptor);
+  if (mode == SLOW) usleep(100000);
+  if (mode != FSYNC_FAILS) return false;
   errno = EIO;
   return true;
 }

@@ -1,6 +1,6 @@
 # Slow nodes
 
-The code that this entry describes is not on main.
+[What is on main](#what-is-on-main) comes last. The sections before it describe an earlier prototype, whose commits are gone.
 
 ## Problem
 
@@ -66,3 +66,31 @@ caused more than one election per partition.
 
 In simulator seed 30000763, two nodes with ordinary jitter of just over 40 ms called themselves slow, beside three peers
 that had only just received their first replicas. A peer's reports now count after 3 s.
+
+## What is on main
+
+`SlowNodeDetector` keeps the prototype's three signals, its comparison with most peers, and its growing hold. These parts differ.
+
+**A narrow link or a large transfer.** Both queue the pings. The first must end the leadership, and the second must not, because a
+successor would be as slow and an at-most-once call would end as unknown. `LinkMeter` therefore also measures what a link delivers
+while it queues. The link is narrow if that is below three quarters of what it, or a peer's link, has delivered without a delay.
+The receiver is told too, because a narrow inbound link delays the followers' acknowledgements, and not the node's own pings.
+
+**No follower is in sync.** A leader with narrow links or a late event loop sees all its followers lag, so it has nobody to hand over to.
+
+| option | result in `SlowNodeTest` |
+| --- | --- |
+| Step down, and campaign 400 ms later than the others | It won again, since its log is the longest and its pre-vote waits right behind its last heartbeat. Inputs took 8.6 s |
+| **Step down, do not campaign, and have the peers discard its queued appends** | Chosen. The elections do not wait until the queue is empty |
+
+**Saturation.** On three machines of 8 cores, a host withheld half of one node's CPU time. Its event loop was punctual, and its
+partitions had a p99 of 14 to 47 s beside peers with idle cores. The prototype compared only whether input waits. A closed loop at
+full speed always queues at one node, so that would move partitions in every saturated cluster. A peer must now also have
+20% more idle CPU time, by `/proc/stat`. Nodes that share their cores see the same figure, and so never shed. The
+JDK's load figure counts stolen time as idle, which is the case that matters.
+
+The same run showed that a leader with a stalled disk gave all nine partitions to one peer. The followers now take turns.
+
+**Wrong guesses.** We timed only completed fsyncs, so that one stall would not start a hold. A disk with too little throughput
+then gave samples of 0.4, 0.8, 1.8, 4.4 and 10 s, too rarely to fill the window. The age of the open one now counts
+while the log makes any progress. And a saturated node commits in bursts, so periods without a commit first counted as undelayed.

@@ -1,0 +1,300 @@
+package dev.dockslip.engine.replication;
+
+import dev.dockslip.raft.Timeouts;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node's disk, CPU or links are so much slower than those of most peers that
+ * it should lead nothing, or whether it is saturated while they have idle CPUs, so that it should
+ * lead less. A fault or a load that all share therefore moves no partition. No safety property
+ * depends on the result. See journal/slow-nodes.md.
+ */
+final class SlowNodeDetector {
+  /** An input with a call has three such delays, which exceed its latency goal of 100 ms. */
+  static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+  private static final int MIN_DELAY_RATIO = 3;
+
+  /** A peer that has only just connected may have no samples yet. */
+  private static final long MIN_LINK_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_HOLD_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final int HOLD_GROWTH_FACTOR = 4;
+
+  /** A node that is slow again within this time after its hold has only been fast while idle. */
+  private static final long RELAPSE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Ten seconds, in which the peers can work off the backlog that they have taken over. */
+  private static final int MAX_OVERLOADED_TICKS = 200;
+
+  /** How many of the latest 32 ticks have delayed input on a saturated node. */
+  private static final int MIN_SATURATED_TICKS = 24;
+
+  /** The same for the peers' view, which has to change first if all nodes become saturated. */
+  private static final int MIN_OVERLOADED_TICKS = 8;
+
+  /** About the CPU time that a step of the {@link LeadershipShedder} moves, with a margin. */
+  private static final int MIN_IDLE_PERCENT_DIFFERENCE = 20;
+
+  /** One second, or longer if the ticks are late. */
+  private static final int MAX_TICKS_WITHOUT_SUCCESSOR = 20;
+
+  private enum State {
+    NORMAL,
+    /** The node takes no partition, and gives some away while its input waits. */
+    SATURATED,
+    /** The node gives all partitions away. */
+    SLOW
+  }
+
+  private final HostContext host;
+  private final LeadershipShedder shedder;
+  private final DelayWindow tickDelays;
+  private final DelayWindow syncDelays;
+  private long lastTickNanos;
+
+  /** The log position whose fsync is being timed since {@link #syncStartNanos}, or null. */
+  private @Nullable Long syncPosition;
+
+  private long syncStartNanos;
+  private long syncCount;
+  private boolean isInputDelayed;
+
+  /** One bit of {@link #isInputDelayed} per tick. */
+  private int delayedTickBits;
+
+  private int idlePercent;
+  private long typicalDelayNanos;
+  private double ownBytesPerSecond;
+  private double provenBytesPerSecond;
+
+  private State state = State.NORMAL;
+  private boolean hasNarrowLinks;
+  private long stepDownEndNanos;
+  private int overloadedTickCount;
+
+  /** For how long a slow node must have had no delay before it leads again. */
+  private long holdNanos = MIN_HOLD_NANOS;
+
+  /** When the current hold ends, or else the earliest time at which the next one can start. */
+  private long holdEndNanos;
+
+  SlowNodeDetector(HostContext host) {
+    this.host = host;
+    shedder = new LeadershipShedder(host);
+    lastTickNanos = host.loop.getNanoTime();
+    tickDelays = new DelayWindow(lastTickNanos);
+    syncDelays = new DelayWindow(lastTickNanos);
+    stepDownEndNanos = lastTickNanos;
+    holdEndNanos = lastTickNanos - RELAPSE_NANOS;
+  }
+
+  boolean isSlow() {
+    return state == State.SLOW;
+  }
+
+  /**
+   * Reports that the healthy followers of a group have been out of sync for {@code tickCount}. If
+   * this node is the cause, it steps down everywhere, and the followers hold elections.
+   */
+  void onSuccessorMissing(int tickCount) {
+    if (isSlow()
+        && (hasNarrowLinks || tickCount > MAX_TICKS_WITHOUT_SUCCESSOR)
+        && !hasSteppedDown()
+        && host.getReplicationPeerIds().stream().allMatch(host::isConnected)) {
+      stepDownEndNanos = host.loop.getNanoTime() + MIN_HOLD_NANOS;
+    }
+  }
+
+  /** While true, this node neither leads nor campaigns, and its peers discard its appends. */
+  boolean hasSteppedDown() {
+    return isSlow() && stepDownEndNanos - host.loop.getNanoTime() > 0;
+  }
+
+  /** Returns the latest report of {@code peerId}, if that is connected. */
+  SpeedReport getPeerReport(int peerId) {
+    LinkMeter link = host.findLinkMeter(peerId);
+    return link == null ? SpeedReport.IDLE : link.report;
+  }
+
+  void setInputDelayed(boolean isDelayed) {
+    isInputDelayed = isDelayed;
+  }
+
+  /** Smooths the samples, which have the resolution of the kernel's ticks. */
+  void addIdleCpuSample(int percent) {
+    idlePercent = (idlePercent + percent) / 2;
+  }
+
+  void onDurable(long position, long nowNanos) {
+    if (syncPosition != null && position >= syncPosition) {
+      syncPosition = null;
+      syncDelays.addSample(nowNanos - syncStartNanos, nowNanos);
+    }
+  }
+
+  SpeedReport createReport(int peerId) {
+    LinkMeter meter = host.findLinkMeter(peerId);
+    return new SpeedReport(
+        state != State.NORMAL,
+        hasSteppedDown(),
+        Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS,
+        idlePercent,
+        TimeUnit.NANOSECONDS.toMillis(typicalDelayNanos),
+        (long) ownBytesPerSecond / 1024,
+        meter == null
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(
+                meter.getNarrowDelayNanos(provenBytesPerSecond, host.loop.getNanoTime())));
+  }
+
+  void tick(long nowNanos) {
+    sampleDelays(nowNanos);
+    List<LinkMeter> links =
+        host.getReplicationPeerIds().stream()
+            .map(host::findLinkMeter)
+            .filter(Objects::nonNull)
+            .filter(meter -> nowNanos - meter.startNanos >= MIN_LINK_AGE_NANOS)
+            .toList();
+    updateReportedFigures(links, nowNanos);
+
+    long cpuNanos = tickDelays.getLastingNanos(nowNanos);
+    long diskNanos = syncDelays.getLastingNanos(nowNanos);
+    long linkNanos =
+        findDelayOfMostLinks(
+            links,
+            link ->
+                Math.max(
+                    link.getNarrowDelayNanos(provenBytesPerSecond, nowNanos),
+                    TimeUnit.MILLISECONDS.toNanos(link.report.narrowLinkDelayMillis())));
+    long delayNanos = Math.max(Math.max(cpuNanos, diskNanos), linkNanos);
+    hasNarrowLinks = linkNanos >= MIN_DELAY_NANOS;
+    boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
+    boolean isSaturated = Integer.bitCount(delayedTickBits) >= MIN_SATURATED_TICKS;
+    if (state != State.NORMAL) {
+      continueHold(links, isSlow() ? isDelayed : isSaturated, nowNanos);
+    }
+    if (isSlow() || (state == State.NORMAL && nowNanos - holdEndNanos < 0)) {
+      return;
+    }
+    if (isDelayed && haveMostPeers(links, report -> isFaster(report, delayNanos))) {
+      startHold(State.SLOW, nowNanos);
+      LOGGER.warn(
+          "Node {} is much slower than its peers, and leads nothing for at least {} s. Its event loop is {} ms late, its log takes {} ms to sync, and its links queue for {} ms",
+          host.nodeId,
+          TimeUnit.NANOSECONDS.toSeconds(holdNanos),
+          TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+          TimeUnit.NANOSECONDS.toMillis(diskNanos),
+          TimeUnit.NANOSECONDS.toMillis(linkNanos));
+    } else if (isSaturated && state == State.SATURATED) {
+      shedder.shedPartitions(peerId -> hasIdleCpus(getPeerReport(peerId)), nowNanos);
+    } else if (isSaturated && haveMostPeers(links, this::hasIdleCpus)) {
+      startHold(State.SATURATED, nowNanos);
+      LOGGER.warn(
+          "Node {} is saturated with {}% of its CPU time idle, and hands partitions to peers that have more",
+          host.nodeId, idlePercent);
+    }
+  }
+
+  private void sampleDelays(long nowNanos) {
+    tickDelays.addSample(nowNanos - lastTickNanos - Timeouts.TICK, nowNanos);
+    lastTickNanos = nowNanos;
+    delayedTickBits = (delayedTickBits << 1) | (isInputDelayed ? 1 : 0);
+    // A disk that completes nothing is stalled, which the DiskMonitor handles without a hold.
+    if (syncPosition != null && host.logStore.getSyncCount() > syncCount) {
+      syncDelays.addSample(nowNanos - syncStartNanos, nowNanos);
+    }
+    syncCount = host.logStore.getSyncCount();
+    long writtenPosition = host.logStore.getWrittenPosition();
+    if (syncPosition == null && writtenPosition > host.logStore.getDurablePosition()) {
+      syncPosition = writtenPosition;
+      syncStartNanos = nowNanos;
+    }
+  }
+
+  private void updateReportedFigures(List<LinkMeter> links, long nowNanos) {
+    typicalDelayNanos =
+        Math.max(
+            Math.max(tickDelays.getMedianNanos(nowNanos), syncDelays.getMedianNanos(nowNanos)),
+            findDelayOfMostLinks(links, link -> link.delays.getMedianNanos(nowNanos)));
+    ownBytesPerSecond = 0;
+    provenBytesPerSecond = 0;
+    for (LinkMeter link : links) {
+      ownBytesPerSecond = Math.max(ownBytesPerSecond, link.getUndelayedBytesPerSecond());
+      provenBytesPerSecond =
+          Math.max(
+              Math.max(provenBytesPerSecond, ownBytesPerSecond),
+              1024.0 * link.report.kibibytesPerSecond());
+    }
+  }
+
+  private void startHold(State newState, long nowNanos) {
+    if (state == State.NORMAL) {
+      holdNanos =
+          nowNanos - holdEndNanos < RELAPSE_NANOS
+              ? Math.min(HOLD_GROWTH_FACTOR * holdNanos, MAX_HOLD_NANOS)
+              : MIN_HOLD_NANOS;
+    }
+    state = newState;
+    overloadedTickCount = 0;
+    holdEndNanos = nowNanos + holdNanos;
+  }
+
+  /** A slow leader is better than peers that are down, or that cannot carry its load. */
+  private void continueHold(List<LinkMeter> links, boolean hasCause, long nowNanos) {
+    if (hasCause) {
+      holdEndNanos = nowNanos + holdNanos;
+    }
+    boolean hasCapacity = haveMostPeers(links, SpeedReport::hasCapacity);
+    overloadedTickCount = Math.max(0, overloadedTickCount + (hasCapacity ? -1 : 1));
+    if (overloadedTickCount > MAX_OVERLOADED_TICKS) {
+      endHold("its peers are overloaded", nowNanos + holdNanos);
+    } else if (!isMajority(links.size())) {
+      endHold("half or more of its peers are unreachable", nowNanos);
+    } else if (nowNanos - holdEndNanos >= 0) {
+      endHold("its delays have ended", nowNanos);
+    }
+  }
+
+  private void endHold(String reason, long nextHoldNanos) {
+    state = State.NORMAL;
+    holdEndNanos = nextHoldNanos;
+    LOGGER.info("Node {} may lead again, because {}", host.nodeId, reason);
+  }
+
+  /** Both ends of a bad link see its delay, but only the faulty node sees it on most links. */
+  private long findDelayOfMostLinks(List<LinkMeter> links, ToLongFunction<LinkMeter> delay) {
+    long[] sortedDelays = links.stream().mapToLong(delay).sorted().toArray();
+    return isMajority(sortedDelays.length)
+        ? sortedDelays[sortedDelays.length - 1 - host.getReplicationPeerIds().size() / 2]
+        : 0;
+  }
+
+  private boolean isMajority(long peerCount) {
+    return 2 * peerCount > host.getReplicationPeerIds().size();
+  }
+
+  private boolean haveMostPeers(List<LinkMeter> links, Predicate<SpeedReport> condition) {
+    return isMajority(links.stream().filter(link -> condition.test(link.report)).count());
+  }
+
+  private boolean hasIdleCpus(SpeedReport report) {
+    return report.hasCapacity()
+        && report.idlePercent() - idlePercent >= MIN_IDLE_PERCENT_DIFFERENCE;
+  }
+
+  private static boolean isFaster(SpeedReport report, long delayNanos) {
+    return report.hasCapacity()
+        && TimeUnit.MILLISECONDS.toNanos(report.delayMillis()) <= delayNanos / MIN_DELAY_RATIO;
+  }
+}

@@ -1,0 +1,209 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.Submission;
+import dev.dockslip.verification.simulation.LeaseMonitor;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node that is much slower than its peers leads nothing. */
+class SlowNodeTest extends LoadScenario {
+  private static final Duration MAX_HANDOVER_DURATION = Duration.ofSeconds(5);
+  private static final Duration LATENCY_GOAL = Duration.ofMillis(100);
+  private static final int EVENTS_PER_SECOND = 90;
+  private static final int EVENT_BYTES = 1000;
+
+  /** Under half of what a leader sends to each follower. */
+  private static final int NARROW_BYTES_PER_SECOND = 12_000;
+
+  enum Fault {
+    SLOW_DISK,
+    CPU_QUOTA,
+    NARROW_OUTBOUND_LINKS,
+    NARROW_INBOUND_LINKS
+  }
+
+  private boolean isFaultActive;
+
+  SlowNodeTest() {
+    partitionCount = 3;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void slowNodeStopsSettingTheTailAndLeadsAgainAfterTheFault(Fault fault) {
+    Load load = startLoad();
+    LeaseMonitor leases = new LeaseMonitor(cluster);
+    SimulatedNode node = findLeader();
+
+    setFault(fault, node, true);
+    runFor(MAX_HANDOVER_DURATION);
+    assertThat(countLedPartitions(node)).isZero();
+    List<Long> terms = listTerms();
+    load.maxLatency = Duration.ZERO;
+    runFor(Duration.ofSeconds(6));
+
+    assertThat(load.maxLatency).isLessThan(LATENCY_GOAL);
+    assertThat(listTerms()).isEqualTo(terms);
+    setFault(fault, node, false);
+    waitUntil("the node leads again", () -> countLedPartitions(node) == 1);
+    assertThat(leases.findViolation()).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void faultOfAllNodesMovesNothing(Fault fault) {
+    startLoad();
+    List<Long> terms = listTerms();
+
+    cluster.getNodes().forEach(node -> setFault(fault, node, true));
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(listTerms()).isEqualTo(terms);
+  }
+
+  @Test
+  void singleLongStallOfTheDiskDoesNotKeepANodeFromLeading() {
+    startLoad();
+    SimulatedNode node = findLeader();
+
+    node.stallDisk(TimeUnit.SECONDS.toNanos(2));
+    runFor(Duration.ofSeconds(8));
+
+    assertThat(countLedPartitions(node)).isOne();
+  }
+
+  @Test
+  void partitionsOfANodeWithAStalledDiskAreDividedEvenly() {
+    partitionCount = 12;
+    startLoad();
+
+    findLeader().stallDisk(TimeUnit.SECONDS.toNanos(3));
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getNodes())
+        .extracting(this::countLedPartitions)
+        .containsExactlyInAnyOrder(0L, 6L, 6L);
+  }
+
+  @Test
+  void nodeThatIsSlowOnlyWhileItLeadsReturnsLessAndLessOften() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    setFault(Fault.NARROW_OUTBOUND_LINKS, node, true);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+    waitUntil("the node leads again", () -> countLedPartitions(node) > 0);
+    waitUntil("the node has handed over again", () -> countLedPartitions(node) == 0);
+    runFor(MAX_HANDOVER_DURATION);
+    List<Long> terms = listTerms();
+
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(listTerms()).isEqualTo(terms);
+  }
+
+  @Test
+  void slowNodeLeadsAgainIfItsPeersCannotCarryItsLoad() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    setFault(Fault.CPU_QUOTA, node, true);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+
+    cluster.getNodes().stream()
+        .filter(peer -> !peer.equals(node))
+        .forEach(peer -> peer.setWorkerCosts(createCosts(/* capacityPerSecond= */ 25)));
+
+    waitUntil("the node leads again", () -> countLedPartitions(node) > 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 4", "60, 1"})
+  void saturatedNodeShedsAllButOnePartitionOnlyToPeersWithIdleCpus(
+      int peerIdlePercent, int expectedCount) {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode node = findLeader();
+    cluster
+        .getNodes()
+        .forEach(each -> each.setIdleCpuPercent(each.equals(node) ? 0 : peerIdlePercent));
+
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 6));
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(node)).isEqualTo(expectedCount);
+    node.setWorkerCosts(new SimulatedWorkerScheduler.Costs(0, 0));
+    waitUntil("the node has all its partitions", () -> countLedPartitions(node) == 4);
+  }
+
+  private static SimulatedWorkerScheduler.Costs createCosts(int capacityPerSecond) {
+    return new SimulatedWorkerScheduler.Costs(TimeUnit.SECONDS.toNanos(1) / capacityPerSecond, 0);
+  }
+
+  private Load startLoad() {
+    startsConsumer = false;
+    eventHandler = (_, _) -> {};
+    startCluster();
+    Load load =
+        new Load(
+            "load",
+            () ->
+                Submission.of(
+                    ITEMS,
+                    "key" + simulator.getRandom().nextInt(1000),
+                    createRandomText(EVENT_BYTES)));
+    load.eventsPerSecond = EVENTS_PER_SECOND;
+    runFor(Duration.ofSeconds(4));
+    return load;
+  }
+
+  private void setFault(Fault fault, SimulatedNode node, boolean isActive) {
+    isFaultActive = isActive;
+    double bytesPerSecond = isActive ? NARROW_BYTES_PER_SECOND : Double.POSITIVE_INFINITY;
+    List<String> peerHosts =
+        cluster.getNodes().stream()
+            .filter(peer -> !peer.equals(node))
+            .map(SimulatedNode::getHost)
+            .toList();
+    switch (fault) {
+      case SLOW_DISK -> node.setDiskDelay(TimeUnit.MILLISECONDS.toNanos(isActive ? 100 : 0));
+      case CPU_QUOTA -> throttleNode(node);
+      case NARROW_OUTBOUND_LINKS ->
+          peerHosts.forEach(
+              host ->
+                  cluster.getNetwork().limitLinkBandwidth(node.getHost(), host, bytesPerSecond));
+      case NARROW_INBOUND_LINKS ->
+          peerHosts.forEach(
+              host ->
+                  cluster.getNetwork().limitLinkBandwidth(host, node.getHost(), bytesPerSecond));
+    }
+  }
+
+  /** Pauses {@code node} for half of each period while the fault is active. */
+  private void throttleNode(SimulatedNode node) {
+    if (isFaultActive) {
+      node.pause();
+      simulator.schedule(TimeUnit.MILLISECONDS.toNanos(100), node::resume);
+      simulator.schedule(TimeUnit.MILLISECONDS.toNanos(200), () -> throttleNode(node));
+    }
+  }
+
+  private long countLedPartitions(SimulatedNode node) {
+    return IntStream.range(0, partitionCount).filter(id -> node.getLeadingTerm(id) > 0).count();
+  }
+
+  private List<Long> listTerms() {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(
+            id -> cluster.getNodes().stream().mapToLong(node -> node.getLeadingTerm(id)).sum())
+        .toList();
+  }
+}
