@@ -64,6 +64,9 @@ final class TimerLoads {
             ServiceName.TEXTS,
             CheckedRun.NORMAL_SERVICE.withMaxRatePerSecond(MAX_TEXTS_PER_SECOND));
     int timerCount = context.chooseBySize(2_000_000, 3000);
+    // The storm's keys come last, so that no other timer is taken for one of them.
+    EventMix probeMix = createProbeMix();
+    Runnable probe = () -> startProbe(probeMix);
     int firstKey = context.workload().allocateKeys(timerCount);
     Interval dueTimes =
         setTimers(
@@ -77,7 +80,7 @@ final class TimerLoads {
           RunClock.sleepUntil(dueTimes.endUs());
           long startUs = RunClock.getTimeUs();
           context.cluster().getNodes().forEach(LocalNode::start);
-          var probeStart = CompletableFuture.runAsync(this::startProbe, Thread.ofPlatform()::start);
+          var probeStart = CompletableFuture.runAsync(probe, Thread.ofPlatform()::start);
           context.cluster().awaitReady();
           requireRecovery(startUs, /* readyUs= */ RunClock.getTimeUs());
           probeStart.join();
@@ -96,14 +99,16 @@ final class TimerLoads {
         statistics -> statistics.countAcknowledgedBefore(LOAD_NAME, outageStartUs));
   }
 
-  /** Starts a producer that has held no input during the outage, as soon as it can connect. */
-  private void startProbe() {
-    Workload workload = context.workload();
+  private EventMix createProbeMix() {
     int keyCount = context.chooseBySize(10_000, 100);
-    int firstKey = workload.allocateKeys(keyCount);
-    EventMix mix =
-        EventMixes.createStandard(
-            IntStream.range(firstKey, firstKey + keyCount).toArray(), Duration.ofSeconds(1));
+    int firstKey = context.workload().allocateKeys(keyCount);
+    return EventMixes.createStandard(
+        IntStream.range(firstKey, firstKey + keyCount).toArray(), Duration.ofSeconds(1));
+  }
+
+  /** Starts a producer that has held no input during the outage, as soon as it can connect. */
+  private void startProbe(EventMix mix) {
+    Workload workload = context.workload();
     workload.startLoad(workload.openClient(), Load.of(PROBE_NAME, mix, PROBE_EVENTS_PER_SECOND));
   }
 
