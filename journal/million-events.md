@@ -18,3 +18,9 @@ against the cluster. The text limit is divided evenly, so each text service is s
 
 A preload that failed used to report only a closed client: closing failed the events in flight, and their outcomes filled the list of
 violations before the cause was added. The cause now comes first, with the nodes' exits, wait reasons and refusals.
+
+## Three machines
+
+[The profile of one machine](performance-tuning.md) has three nodes on 8 cores, so no single thread, link or disk is its limit.
+**Question:** does one copyset of 8-core machines hold its quarter of the target (6.25 million keys, 250,000 events/s), also on two
+nodes, and which thread, link or disk ends it above that? Do 12 partitions suffice for 24 cores?

@@ -53,3 +53,18 @@ The first version ignored windows with fewer than 20 batches. On 20 nodes, one s
 The step is coarse. With four partitions per node, a receiver's leader load rises by a quarter, and only two nodes can receive. When a whole copyset is saturated, partitions circulate in it up to twice a minute.
 
 Twenty nodes do not divide into three zones. The founding placement's last copyset has five nodes and breaks the zone rule, so the planner moves eleven partitions in the first 40 s, and two nodes end up with 15 replicas.
+
+## Saturated copysets
+
+A slow node gives leadership only to its two peers, so three slow machines stayed the limit of [60 nodes](scaling.md#slow-machines).
+`CopysetBalancer` moves one partition at a time to the fastest copyset that has room.
+
+| signal | verdict |
+| --- | --- |
+| Handler runs | They are equal on slow and fast machines |
+| The workers' busy time | The controller does not know the cores, and it misses a saturated event loop or disk |
+| Commit latency alone | An idle cluster would move partitions away from its more distant machines |
+| **Latency, with half a core of busy time per node** | Chosen. It reuses the comparison that moves leaders |
+
+Replica counts stay within the planner's tolerance of a quarter, so a new controller needs no memory of these moves. That also
+limits the gain: a copyset of half the speed remains the first to saturate. Only `ControllerTest` models this; its gain was not measured.

@@ -138,7 +138,7 @@ final class LocalPartitions {
         partition != null && partition.areCallsSuspended(),
         placement.getGroup(progress.group()).isPending(),
         load.busyShare(),
-        partition == null ? 0 : partition.getStoredBytes(),
+        partition == null ? 0 : partition.getStoredBytes() + progress.logBytes(),
         partition == null ? 0 : partition.getDivisibleBytes());
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,7 @@ final class Controller {
   private final SlowReceivers slowReceivers = new SlowReceivers(reports);
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
+  private final CopysetBalancer copysetBalancer = new CopysetBalancer(reports, latencies);
   private final MoveScheduler moves;
   private final SplitPolicy splitPolicy;
   private final Map<Integer, Response.DiskUsage> diskUsages = new HashMap<>();
@@ -206,6 +208,7 @@ final class Controller {
             >= Math.max(MIN_LOAD_SAMPLE_INTERVAL_NANOS, intervalNanos)) {
       lastLeaderBalanceNanos = nowNanos;
       balanceLeaders(placement, draft, minTimeNanos);
+      balanceCopysets(placement, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       return null;
@@ -295,7 +298,7 @@ final class Controller {
       plannedAvoidedNodes = avoidedNodes;
       isBalancePlanned = isBalanceDue;
       plannedPartitionCount = placement.partitions().size();
-      ReceiverCapacity capacity = new ReceiverCapacity(placement, lowDiskIds, diskUsages);
+      ReceiverCapacity capacity = createReceiverCapacity(placement);
       moves.setPlan(
           ReplicaPlanner.planMoves(
               placement, avoidedNodes, capacity, listHotPartitions(placement), isBalanceDue));
@@ -339,6 +342,28 @@ final class Controller {
         .forEach(
             (partition, nodeId) ->
                 setPreferredLeader(draft, placement.getGroup(partition), nodeId));
+  }
+
+  /** Every other move and every split comes first, since it changes the loads. */
+  private void balanceCopysets(Placement placement, long minTimeNanos) {
+    boolean isStable =
+        isBalancePlanned
+            && moves.findMovingNodeIds(placement).isEmpty()
+            && placement.partitions().stream().noneMatch(Placement.Partition::isPending);
+    Set<Integer> availableIds =
+        placement.members().stream()
+            .filter(member -> isStable && member.isEligible())
+            .map(Placement.Member::id)
+            .filter(id -> !plannedAvoidedNodes.contains(id))
+            .filter(id -> reports.findNodeReport(id, minTimeNanos) != null)
+            .collect(Collectors.toSet());
+    moves.extendPlan(
+        copysetBalancer.planMoves(
+            placement, availableIds::contains, createReceiverCapacity(placement)));
+  }
+
+  private ReceiverCapacity createReceiverCapacity(Placement placement) {
+    return new ReceiverCapacity(placement, lowDiskIds, diskUsages, reports::getCopyBytes);
   }
 
   private static void setPreferredLeader(

@@ -75,6 +75,11 @@ final class MoveScheduler {
         .forEach(group -> plan.put(group, requireNonNull(newPlan.get(group))));
   }
 
+  /** Adds moves of groups that the plan lacks. */
+  void extendPlan(Map<Integer, List<Integer>> targets) {
+    plan.putAll(targets);
+  }
+
   /**
    * Edits {@code draft}, which must be committed. Reports before {@code minTimeNanos} are ignored.
    */

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -14,17 +15,14 @@ import java.util.stream.LongStream;
  * takes below {@code limits.min-free-disk} stays there, and two such nodes make the partitions that
  * they share refuse input.
  *
- * <p>Sizes are estimates. While no disk is low, one node may therefore receive more than seems to
- * fit.
+ * <p>The safety factor is generous. While no disk is low, one node may therefore receive more than
+ * seems to fit.
  */
 final class ReceiverCapacity {
-  /** A receiver needs this multiple of a copy's estimated size. */
+  /** A receiver needs this multiple of a copy's size, since it also stores the rows of the log. */
   private static final int SAFETY_FACTOR = 2;
 
-  /** After a partition has filled this many receivers, it is no longer assumed to be average. */
-  private static final int MAX_FILLED_RECEIVER_COUNT = 1;
-
-  private final Set<Integer> lowDiskIds;
+  private final IntToLongFunction partitionBytes;
   private final Map<Integer, DiskUsage> diskUsages;
   private final Map<Integer, Integer> partitionCounts = new HashMap<>();
   private final Map<Integer, Long> reservedBytes = new HashMap<>();
@@ -35,10 +33,16 @@ final class ReceiverCapacity {
   private boolean isRepairBlocked;
   private boolean hasFoundShortage;
 
-  /** {@code diskUsages} lacks the nodes that have reported none. */
+  /**
+   * {@code diskUsages} lacks the nodes that have reported none, and {@code partitionBytes} returns
+   * 0 for such a partition id.
+   */
   ReceiverCapacity(
-      Placement placement, Set<Integer> lowDiskIds, Map<Integer, DiskUsage> diskUsages) {
-    this.lowDiskIds = lowDiskIds;
+      Placement placement,
+      Set<Integer> lowDiskIds,
+      Map<Integer, DiskUsage> diskUsages,
+      IntToLongFunction partitionBytes) {
+    this.partitionBytes = partitionBytes;
     this.diskUsages = diskUsages;
     overcommittedIds = new HashSet<>(lowDiskIds);
     for (Placement.Partition partition : placement.partitions()) {
@@ -76,7 +80,8 @@ final class ReceiverCapacity {
     return hasFoundShortage;
   }
 
-  private boolean hasSpace(Placement.Partition group, int nodeId) {
+  /** Returns whether {@code nodeId} has space for {@code group}, with the safety factor. */
+  boolean hasSpace(Placement.Partition group, int nodeId) {
     if (group.id() == Placement.CONTROL_GROUP_ID) {
       return true;
     }
@@ -90,19 +95,21 @@ final class ReceiverCapacity {
         >= SAFETY_FACTOR * copyBytes.getAsLong();
   }
 
-  /** Partitions share their node's files, so this takes the average partition of a replica. */
   private OptionalLong estimateCopyBytes(Placement.Partition group) {
     if (group.id() == Placement.CONTROL_GROUP_ID) {
       return OptionalLong.of(0);
     }
-    boolean isAverage =
-        group.joining().stream().filter(lowDiskIds::contains).count() < MAX_FILLED_RECEIVER_COUNT;
+    long reportedBytes = partitionBytes.applyAsLong(group.id());
+    return reportedBytes > 0 ? OptionalLong.of(reportedBytes) : estimateAverageBytes(group);
+  }
+
+  /** Returns the size of a replica's average partition, while the leader has not reported. */
+  private OptionalLong estimateAverageBytes(Placement.Partition group) {
     LongStream.Builder estimates = LongStream.builder();
     for (int nodeId : group.replicas()) {
       DiskUsage usage = diskUsages.get(nodeId);
       if (usage != null && !group.joining().contains(nodeId)) {
-        estimates.add(
-            usage.dataBytes() / (isAverage ? partitionCounts.getOrDefault(nodeId, 1) : 1));
+        estimates.add(usage.dataBytes() / partitionCounts.getOrDefault(nodeId, 1));
       }
     }
     return estimates.build().min();

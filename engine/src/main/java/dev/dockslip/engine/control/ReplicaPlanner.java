@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The placement that results from a plan needs no further moves.
  */
 final class ReplicaPlanner {
-  /** The deviation from the average replica count that is accepted in exchange for fewer peers. */
-  private static final double TOLERANCE = 0.25;
-
   private record CandidateMove(
       int group, int sourceId, boolean needsNewPeers, int sourceReplicaCount, boolean isHot) {}
 
@@ -52,9 +49,7 @@ final class ReplicaPlanner {
   private final Set<Integer> underloadedIds = new HashSet<>();
   private final Set<Integer> changedGroups = new LinkedHashSet<>();
   private final int zoneCount;
-  private final int minReplicaCount;
-  private final int averageReplicaCount;
-  private final int maxReplicaCount;
+  private final ReplicaBounds bounds;
 
   private ReplicaPlanner(
       Placement placement,
@@ -70,13 +65,7 @@ final class ReplicaPlanner {
         .filter(Placement.Member::isEligible)
         .forEach(member -> zonesByNodeId.put(member.id(), member.zone()));
     zoneCount = Math.max(1, Set.copyOf(zonesByNodeId.values()).size());
-    double average =
-        (double) placement.partitions().size()
-            * placement.getReplicaCount()
-            / Math.max(1, zonesByNodeId.size());
-    averageReplicaCount = (int) average;
-    minReplicaCount = Math.min(averageReplicaCount, (int) Math.ceil(average * (1 - TOLERANCE)));
-    maxReplicaCount = (int) Math.ceil(average * (1 + TOLERANCE));
+    bounds = ReplicaBounds.computeBounds(placement);
   }
 
   /**
@@ -146,7 +135,7 @@ final class ReplicaPlanner {
                 Comparator.<Integer, Boolean>comparing(avoidedNodes::contains)
                     .thenComparing(nodeId -> !fitsZone(group, sourceId, nodeId))
                     .thenComparingInt(
-                        nodeId -> Math.max(layout.getReplicaCount(nodeId) + 1, maxReplicaCount))
+                        nodeId -> Math.max(layout.getReplicaCount(nodeId) + 1, bounds.maxCount()))
                     .thenComparingInt(nodeId -> layout.countNewPeers(group, sourceId, nodeId))
                     .thenComparingInt(layout::getReplicaCount))
             .or(() -> isDead(sourceId) ? findLeavingReplica(group) : Optional.empty())
@@ -171,7 +160,7 @@ final class ReplicaPlanner {
 
   private void balanceReplicas() {
     zonesByNodeId.keySet().stream()
-        .filter(nodeId -> layout.getReplicaCount(nodeId) < minReplicaCount)
+        .filter(nodeId -> layout.getReplicaCount(nodeId) < bounds.minCount())
         .forEach(underloadedIds::add);
     Set<Integer> receiverIds = new LinkedHashSet<>(zonesByNodeId.keySet());
     while (!receiverIds.isEmpty()) {
@@ -239,10 +228,10 @@ final class ReplicaPlanner {
     int sourceCount = layout.getReplicaCount(sourceId);
     int receiverCount = layout.getReplicaCount(receiverId);
     return sourceCount - receiverCount > 1
-        && (sourceCount > maxReplicaCount
+        && (sourceCount > bounds.maxCount()
             || (underloadedIds.contains(receiverId)
-                && receiverCount < averageReplicaCount
-                && sourceCount > minReplicaCount));
+                && receiverCount < bounds.averageCount()
+                && sourceCount > bounds.minCount()));
   }
 
   /**

@@ -107,6 +107,17 @@ final class ReportTable {
     return latencyMicrosByNodeId;
   }
 
+  /** Returns the size of the rows and the log of {@code group}, or 0 if it is unknown. */
+  long getCopyBytes(int group) {
+    GroupReport report = groups.get(group);
+    return report == null ? 0 : report.status().storedBytes();
+  }
+
+  double getBusyShare(int group) {
+    GroupReport report = groups.get(group);
+    return report == null ? 0 : report.status().busyShare();
+  }
+
   double getRunsPerSecond(int group) {
     GroupReport report = groups.get(group);
     return report == null ? 0 : report.runsPerSecond();

@@ -9,6 +9,7 @@ import java.util.List;
  * @param settled whether the group has committed the target of that generation
  * @param inSyncReplicas the voters that respond and keep up, including the leader
  * @param maxLagEntries the most committed entries that a follower lacks
+ * @param logBytes the size of its retained entries, which a move copies
  */
 public record GroupProgress(
     int group,
@@ -16,4 +17,5 @@ public record GroupProgress(
     int generation,
     boolean settled,
     List<Integer> inSyncReplicas,
-    long maxLagEntries) {}
+    long maxLagEntries,
+    long logBytes) {}

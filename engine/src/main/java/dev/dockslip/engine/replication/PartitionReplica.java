@@ -219,7 +219,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
         membership.generation(),
         isSettled(),
         raft.listInSyncVoters(),
-        raft.getCommitIndex() - minIndex);
+        raft.getCommitIndex() - minIndex,
+        journal.getRetainedBytes());
   }
 
   void handleMessage(int senderId, Message message) {

@@ -27,6 +27,10 @@ final class RetainedJournal {
     movedLog.release(movedLog.getLastIndex());
   }
 
+  long getRetainedBytes() {
+    return raftLog.getRetainedBytes() + movedLog.getRetainedBytes();
+  }
+
   /** Returns the lowest index from which all entries are retained. */
   long getFirstIndex() {
     boolean isContiguous = movedLog.getLastIndex() >= raftLog.getBaseIndex();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -44,6 +44,7 @@ final class ControllerTest {
   private Controller controller;
   private IntToLongFunction runsPerSecond = _ -> 0;
   private IntBinaryOperator commitLatencyMicros = (_, _) -> 6_000;
+  private double busyShare;
   private long tickCount;
   private int maxJoiningCount;
 
@@ -197,7 +198,6 @@ final class ControllerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECEIVER-F2", message = "low disks")
   void severalPartitionsFarAboveTheAverageSizeFillAtMostOneDisk() {
     startCluster(15);
     List<Integer> largeIds =
@@ -212,7 +212,6 @@ final class ControllerTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECEIVER-F1", message = "replicas of the dead node")
   void averagePartitionThatHasFilledAReceiverIsRebuiltOnANodeWithSpace() {
     startCluster(15);
     runningIds.forEach(nodeId -> setAvailableBytes(nodeId, PARTITION_BYTES / 2));
@@ -226,6 +225,51 @@ final class ControllerTest {
     runFor(Duration.ofMinutes(4));
 
     assertThat(placement.listGroups(5)).as("replicas of the dead node").isEmpty();
+  }
+
+  @Test
+  void saturatedCopysetGivesPartitionsAwayUntilItKeepsUp() {
+    startCluster(9);
+    busyShare = 0.5;
+    commitLatencyMicros = (nodeId, _) -> nodeId <= 3 && countPartitions(1) > 10 ? 80_000 : 6_000;
+
+    runFor(Duration.ofSeconds(70));
+    assertThat(countPartitions(1)).isEqualTo(12);
+    runFor(Duration.ofMinutes(10));
+
+    assertThat(IntStream.of(1, 2, 3).map(this::countPartitions)).containsOnly(10);
+    assertThat(Placements.getMaxPeerCount(placement)).isEqualTo(2);
+    Placements.assertSpreadOverZones(placement);
+  }
+
+  @Test
+  void copysetThatStaysSlowKeepsMostPartitionsAlsoAfterAControllerFailover() {
+    startCluster(9);
+    busyShare = 0.5;
+    commitLatencyMicros = (nodeId, _) -> nodeId <= 3 ? 80_000 : 6_000;
+
+    runFor(Duration.ofMinutes(20));
+    assertThat(countPartitions(1)).isEqualTo(9);
+    Placement balanced = placement;
+    controller = new Controller(ClusterSettings.DEFAULT, placement);
+    runFor(Duration.ofMinutes(10));
+
+    assertThat(Placements.getMovedFraction(balanced, placement)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0.01, 100", "2, 0.5, 100", "3, 0.5, 1"})
+  void copysetMovesNothingWithoutLoadOrWithAFastNodeOrWithoutSpace(
+      int slowNodeCount, double partitionBusyShare, int freePartitionCount) {
+    startCluster(9);
+    Placement founding = placement;
+    busyShare = partitionBusyShare;
+    commitLatencyMicros = (nodeId, _) -> nodeId <= slowNodeCount ? 80_000 : 6_000;
+    runningIds.forEach(nodeId -> setAvailableBytes(nodeId, freePartitionCount * PARTITION_BYTES));
+
+    runFor(Duration.ofMinutes(10));
+
+    assertThat(Placements.getMovedFraction(founding, placement)).isZero();
   }
 
   @Test
@@ -439,6 +483,11 @@ final class ControllerTest {
         .toList();
   }
 
+  private int countPartitions(int nodeId) {
+    return (int)
+        placement.partitions().stream().filter(each -> each.replicas().contains(nodeId)).count();
+  }
+
   private void startCluster(int nodeCount) {
     placement = Placements.createFounding(nodeCount);
     placement.members().forEach(member -> runningIds.add(member.id()));
@@ -517,7 +566,7 @@ final class ControllerTest {
                   List.of(),
                   false,
                   false,
-                  0,
+                  busyShare,
                   partitionBytes.applyAsLong(group.id()),
                   0));
     }

@@ -119,7 +119,7 @@ final class ReplicaPlannerTest {
   }
 
   private static Map<Integer, List<Integer>> planMoves(Placement placement) {
-    ReceiverCapacity capacity = new ReceiverCapacity(placement, Set.of(), Map.of());
+    ReceiverCapacity capacity = new ReceiverCapacity(placement, Set.of(), Map.of(), _ -> 0);
     return ReplicaPlanner.planMoves(placement, AvoidedNodes.NONE, capacity, List.of(), true);
   }
 

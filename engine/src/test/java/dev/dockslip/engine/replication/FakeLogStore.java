@@ -198,6 +198,11 @@ final class FakeLogStore implements LogStore {
     }
 
     @Override
+    public long getRetainedBytes() {
+      return sumEntryBytes(getBaseIndex(), getLastIndex());
+    }
+
+    @Override
     public List<Entry> getMembershipEntries() {
       return entries.values().stream()
           .filter(entry -> entry.type() == Entry.Type.MEMBERSHIP && entry.index() > getBaseIndex())

@@ -436,7 +436,8 @@ public sealed interface Response extends Message {
    * @param callsSuspended whether calls wait for an operator after a forced recovery or a restore
    * @param pending whether this is the child of a split, and has not been activated
    * @param busyShare the recent share of the time in which a worker thread ran the partition
-   * @param storedBytes about the size of its live rows at its last checkpoint
+   * @param storedBytes about the size of its retained log, and of its live rows at its last
+   *     checkpoint
    * @param divisibleBytes the part of those that a split would divide, or 0 while they may include
    *     keys that a split has moved away
    */

@@ -2,7 +2,9 @@ package dev.dockslip.server.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.config.ArchiveSettings;
+import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.security.TokenTable;
 import dev.dockslip.server.setup.SetupDirectory;
@@ -117,8 +119,18 @@ final class SetupCommands {
         description = "A further setting of every node. Repeatable.")
     Map<String, String> settings = new TreeMap<>();
 
+    @Option(
+        names = "--cores",
+        paramLabel = "N",
+        description =
+            "The cores of each node. The cluster gets a partition per core, and at least the default number.")
+    @Nullable Integer coreCount;
+
     @Override
     void run(SetupDirectory setup, PrintWriter output) throws IOException {
+      if (coreCount != null) {
+        applyCoreCount(coreCount);
+      }
       if (jar != null) {
         settings.put("application.jar", jar.toAbsolutePath().toString());
       }
@@ -146,6 +158,21 @@ final class SetupCommands {
       if (!settings.containsKey("archive.uri")) {
         output.println(
             "NO BACKUP: the nodes have no archive.uri, which --archive sets. See docs/backup.md.");
+      }
+    }
+
+    /** Every founder needs the same count, so a node cannot derive it from its own cores. */
+    private void applyCoreCount(int count) {
+      if (count < 1) {
+        throw new IllegalArgumentException("--cores is " + count + "; expected at least 1");
+      }
+      if (restoreSource != null || settings.containsKey("cluster.partitions")) {
+        throw new IllegalArgumentException(
+            "--cores excludes --restore-from and the setting cluster.partitions");
+      }
+      long partitionCount = Math.min((long) count * hosts.size(), Placement.MAX_PARTITION_COUNT);
+      if (partitionCount > ServerConfiguration.computeDefaultPartitionCount(hosts.size())) {
+        settings.put("cluster.partitions", Long.toString(partitionCount));
       }
     }
   }

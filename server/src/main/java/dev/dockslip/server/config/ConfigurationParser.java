@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 /** The names, defaults and ranges of all settings. */
 final class ConfigurationParser {
   private static final int FORMAT_VERSION = 1;
-  private static final int MIN_DEFAULT_PARTITION_COUNT = 12;
-  private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
+  static final int MIN_DEFAULT_PARTITION_COUNT = 12;
+  static final int DEFAULT_PARTITIONS_PER_NODE = 4;
   private static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_PARTITION_COUNT = Placement.MAX_PARTITION_COUNT;
   private static final int MAX_NODE_ID = 9999;
@@ -83,12 +83,15 @@ final class ConfigurationParser {
                 reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes())),
             ArchiveSettings.parseSettings(reader, baseDirectory),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
-            reader
-                .readOptional(
-                    "node.worker-threads", createIntegerParser(1, MAX_WORKER_THREAD_COUNT))
-                .orElse(Runtime.getRuntime().availableProcessors()));
+            parseWorkerThreadCount());
     reader.checkAllRead();
     return configuration;
+  }
+
+  private int parseWorkerThreadCount() {
+    return reader
+        .readOptional("node.worker-threads", createIntegerParser(1, MAX_WORKER_THREAD_COUNT))
+        .orElse(Runtime.getRuntime().availableProcessors());
   }
 
   private ClusterSettings parseClusterSettings() {
@@ -122,7 +125,7 @@ final class ConfigurationParser {
                       default -> throw new IllegalArgumentException("expected automatic or manual");
                     })
             .orElse(defaults.isAutomatic()),
-        DEFAULT_PARTITIONS_PER_NODE,
+        Math.max(DEFAULT_PARTITIONS_PER_NODE, parseWorkerThreadCount()),
         reader.readBytes("cluster.max-partition-size", MEBIBYTE, defaults.maxPartitionBytes()));
   }
 
@@ -152,11 +155,7 @@ final class ConfigurationParser {
     int partitionCount =
         reader
             .readOptional("cluster.partitions", createIntegerParser(1, MAX_PARTITION_COUNT))
-            .orElse(
-                Math.clamp(
-                    (long) DEFAULT_PARTITIONS_PER_NODE * members.size(),
-                    MIN_DEFAULT_PARTITION_COUNT,
-                    MAX_PARTITION_COUNT));
+            .orElse(ServerConfiguration.computeDefaultPartitionCount(members.size()));
     int replicaCount =
         reader
             .readOptional(

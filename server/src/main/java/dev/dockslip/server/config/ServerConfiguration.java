@@ -109,4 +109,12 @@ public record ServerConfiguration(
       }
     }
   }
+
+  /** Returns the value of {@code cluster.partitions} for founders that do not set it. */
+  public static int computeDefaultPartitionCount(int founderCount) {
+    return Math.clamp(
+        (long) ConfigurationParser.DEFAULT_PARTITIONS_PER_NODE * founderCount,
+        ConfigurationParser.MIN_DEFAULT_PARTITION_COUNT,
+        Placement.MAX_PARTITION_COUNT);
+  }
 }

@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SetupCommandsTest {
   @TempDir Path directory;
@@ -45,6 +47,14 @@ class SetupCommandsTest {
     assertThat(NodeSecurity.load(node)).isNotNull();
     assertThat(ClientConfiguration.load(directory.resolve("clients/admin.properties")).addresses())
         .hasSize(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 12", "8, 24", "100000, 4096"})
+  void foundingPartitionsFollowTheCores(int coreCount, int expectedCount) {
+    runCommand("init", "--directory", directory, "--cores", coreCount, "a,b,c").expectSuccess();
+
+    assertThat(loadNode(3).placement().partitions()).hasSize(expectedCount);
   }
 
   @Test
@@ -80,6 +90,9 @@ class SetupCommandsTest {
     runCommand("init", "--directory", directory, "node_1").expectError("'node_1'", "TLS requires");
     runCommand("init", "--directory", directory, "--setting", "log.retention=1", "a")
         .expectError("log.retention");
+    runCommand("init", "--directory", directory, "--cores=0", "a").expectError("--cores is 0");
+    runCommand("init", "--directory", directory, "--cores=8", "--setting=cluster.partitions=3", "a")
+        .expectError("--cores excludes");
     assertThat(directory).isEmptyDirectory();
 
     Path key =

@@ -23,6 +23,12 @@ final class EntrySlots {
   private @Nullable LogRecord[] cachedRecords = new LogRecord[MIN_CAPACITY];
   private long firstIndex;
   private int slotCount;
+  private long totalBytes;
+
+  /** Returns the encoded size of all entries, except in a {@linkplain #copyRange copy}. */
+  long getTotalBytes() {
+    return totalBytes;
+  }
 
   int getSlotCount() {
     return slotCount;
@@ -70,6 +76,7 @@ final class EntrySlots {
     int slot = toSlot(index);
     terms[slot] = term;
     addresses[slot] = address;
+    totalBytes += byteCount - encodedBytes[slot];
     encodedBytes[slot] = byteCount;
   }
 
@@ -107,6 +114,7 @@ final class EntrySlots {
   }
 
   private void clearSlot(long index) {
+    totalBytes -= getEncodedBytes(index);
     encodedBytes[toSlot(index)] = 0;
     cachedRecords[toSlot(index)] = null;
   }

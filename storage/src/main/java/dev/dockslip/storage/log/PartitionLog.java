@@ -24,6 +24,9 @@ public interface PartitionLog {
    */
   long sumEntryBytes(long afterIndex, long lastIndex);
 
+  /** Returns the stored size of all retained entries, in constant time. */
+  long getRetainedBytes();
+
   /** Returns the retained entries of type {@code MEMBERSHIP}, in index order. */
   List<Entry> getMembershipEntries();
 

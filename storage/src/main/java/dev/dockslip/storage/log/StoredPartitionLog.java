@@ -47,6 +47,11 @@ final class StoredPartitionLog implements PartitionLog {
   }
 
   @Override
+  public long getRetainedBytes() {
+    return partitionIndex.slots.getTotalBytes();
+  }
+
+  @Override
   public List<Entry> getMembershipEntries() {
     return partitionIndex.getMembershipEntries();
   }

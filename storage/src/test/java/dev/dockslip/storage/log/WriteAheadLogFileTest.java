@@ -320,6 +320,9 @@ final class WriteAheadLogFileTest implements LogStore.Listener {
           .isEqualTo(-1);
     }
     assertThat(index).isEqualTo(lastIndex + 1);
+    PartitionLog log = store.getLog(partition);
+    assertThat(log.getRetainedBytes())
+        .isEqualTo(log.sumEntryBytes(log.getBaseIndex(), log.getLastIndex()));
   }
 
   private void runShell(String command) throws Exception {
