@@ -38,6 +38,10 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     options.selectWorkload(spec.commandLine().getParseResult());
     options.validate();
+    if (options.fleet.printsRules) {
+      spec.commandLine().getOut().println(FleetRun.createWorkload(options).getRules().formatJson());
+      return 0;
+    }
     List<BenchReport> reports = new Bench(options, spec.commandLine().getErr()).run();
     for (BenchReport report : reports) {
       spec.commandLine()

@@ -36,14 +36,17 @@ final class FleetRun implements WorkloadRun {
     this.options = options;
     this.progress = progress;
     this.violations = violations;
-    workload =
-        new FleetWorkload(
-            options.distribution.computeWeights(options.keyCount, options.variation),
-            options.fleetTimersPerKey,
-            options.fleet.getNominalRate(options.rates),
-            options.seed,
-            options.fleet,
-            options.getGeneratorId());
+    workload = createWorkload(options);
+  }
+
+  static FleetWorkload createWorkload(BenchOptions options) {
+    return new FleetWorkload(
+        options.distribution.computeWeights(options.keyCount, options.variation),
+        options.fleetTimersPerKey,
+        options.fleet.getNominalRate(options.rates),
+        options.seed,
+        options.fleet,
+        options.getGeneratorId());
   }
 
   @Override
@@ -61,7 +64,6 @@ final class FleetRun implements WorkloadRun {
   @Override
   public List<RateResult> measureAndVerify(MeasuredCluster cluster, RunDirectory directory)
       throws IOException, InterruptedException {
-    progress.println("The application's rules are " + workload.getRules().formatJson());
     try (DockslipClient client = DockslipClient.connect(cluster.clientConfiguration())) {
       checkCluster(client);
       Rendezvous rendezvous = new Rendezvous(client, workload.getGeneratorId());

@@ -260,6 +260,20 @@ class BenchCommandTest {
   }
 
   @Test
+  void rulesArePrintedWithoutACluster() {
+    CommandRun run =
+        runBench(
+            "--workload=fleet",
+            "--rate=3000",
+            "--generators=2",
+            "--service-port=0",
+            "--print-rules");
+
+    assertThat(FleetRules.parseJson(run.parseJsonLines().getFirst().toString()))
+        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2));
+  }
+
+  @Test
   void invalidOptionIsNamed() {
     assertThat(CommandRun.execute(new BenchCommand(), "--no-calls").errorOutput())
         .contains("--workload small excludes --no-calls");

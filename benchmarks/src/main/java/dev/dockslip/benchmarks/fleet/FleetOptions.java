@@ -72,6 +72,11 @@ public final class FleetOptions {
   int readBackInterval = 1;
 
   @Option(
+      names = "--print-rules",
+      description = "Only prints the nodes' application.property.rules for these options.")
+  public boolean printsRules;
+
+  @Option(
       names = "--initial-keys",
       paramLabel = "N",
       description = "The keys that are preloaded before the wait for --grown-nodes.")
