@@ -24,8 +24,8 @@ record ClusterObserver(DockslipClient client, @Nullable LocalCluster localCluste
   private static final int STATUS_TIMEOUT_SECONDS = 2;
 
   /**
-   * Waits until {@code nodeCount} nodes lead partitions, and no replica has moved or lagged for
-   * {@code stableDuration}.
+   * Waits until {@code nodeCount} nodes lead partitions, and no replica has moved, split or lagged
+   * for {@code stableDuration}.
    */
   void awaitGrowth(int nodeCount, Duration stableDuration) throws InterruptedException {
     long startNanos = System.nanoTime();
@@ -34,7 +34,9 @@ record ClusterObserver(DockslipClient client, @Nullable LocalCluster localCluste
       ClusterStatus status = client.getClusterAdmin().getStatus().join();
       long leadingCount = status.nodes().stream().filter(node -> node.leaderCount() > 0).count();
       long nowNanos = System.nanoTime();
-      if (leadingCount < nodeCount || !status.hasConverged()) {
+      if (leadingCount < nodeCount
+          || !status.hasConverged()
+          || status.groups().stream().anyMatch(group -> group.assignment().isPending())) {
         stableSinceNanos = nowNanos;
       } else if (nowNanos - stableSinceNanos >= stableDuration.toNanos()) {
         return;

@@ -86,7 +86,7 @@ public final class FleetOptions {
       names = "--grown-nodes",
       paramLabel = "N",
       description =
-          "Preloads the keys after --initial-keys only once N nodes lead partitions, and no replica has moved for --warm-up.")
+          "Preloads the keys after --initial-keys only once N nodes lead partitions, and none has moved or split for --warm-up.")
   int grownNodeCount;
 
   @Option(
