@@ -35,9 +35,10 @@ public interface Codec<T> {
   }
 
   /**
-   * Returns a Jackson codec that rejects unknown properties: the default for state. Stored data
-   * that the class has no field for then pauses its key, instead of being dropped by the next
-   * write. To drop a field on purpose, name it in {@code @JsonIgnoreProperties}.
+   * Returns a Jackson codec that rejects unknown properties: the default for state. A handler's
+   * write keeps the stored fields that the class lacks, and if the class also has a field that is
+   * not stored, as after a rename, its key pauses. To drop a field on purpose, name it in
+   * {@code @JsonIgnoreProperties}.
    *
    * <p>It stores no derived property. A map or set keeps its order, and is stored sorted if it has
    * none.

@@ -19,6 +19,7 @@ import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.deser.DeserializationProblemHandler;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.util.TokenBuffer;
 
@@ -218,8 +219,21 @@ public final class JsonCodec<T> implements Codec<T> {
   }
 
   T decodeTokens(TokenBuffer tokens) {
+    return decodeTokens(tokens, reader);
+  }
+
+  T decodeTokens(TokenBuffer tokens, DeserializationProblemHandler handler) {
+    return decodeTokens(tokens, reader.withHandler(handler));
+  }
+
+  private T decodeTokens(TokenBuffer tokens, ObjectReader tokenReader) {
     return JsonReading.readValue(
-        type, () -> DerivedProperties.readChecked(reader, source -> source.readValue(tokens)));
+        type, () -> DerivedProperties.readChecked(tokenReader, source -> source.readValue(tokens)));
+  }
+
+  /** Writes {@code value} without checking that it decodes. */
+  byte[] writeComplete(ObjectWriter untypedWriter, T value) {
+    return writeValue(untypedWriter.forType(type), value);
   }
 
   /** Decodes state with the order of sets in which a handler may have made journaled calls. */

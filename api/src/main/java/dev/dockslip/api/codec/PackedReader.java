@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link PackedWriter} wrote. Truncated input throws an unchecked exception. */
 final class PackedReader {
+  /** Whether the conversion to JSON writes the null properties of {@link Kind#OMITTABLE}. */
+  boolean includesOmittedNulls;
+
   /** See {@link PackedWriter#writeLength}. */
   record Length(int value, boolean flag) {}
 

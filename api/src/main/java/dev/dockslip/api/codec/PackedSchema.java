@@ -95,7 +95,7 @@ record PackedSchema(Kind kind, List<String> names, List<PackedSchema> children, 
     } else {
       for (int index = 0; index < names.size(); index++) {
         PackedSchema property = children.get(index);
-        if (property.kind != Kind.OMITTABLE || !reader.skipNull()) {
+        if (property.kind != Kind.OMITTABLE || reader.includesOmittedNulls || !reader.skipNull()) {
           if (json.canWriteObjectId()) {
             json.writeObjectId(MarkedJson.Origin.FIELD);
           }

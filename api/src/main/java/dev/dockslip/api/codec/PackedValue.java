@@ -47,8 +47,7 @@ record PackedValue(int version, TokenBuffer tokens) {
    * Returns the tokens of a valid packed value, with {@link StoredContainers#SORTED_MARKER}s and
    * {@link MarkedJson.Origin}s.
    */
-  static TokenBuffer readMarkedTokens(byte[] bytes) {
-    PackedReader reader = new PackedReader(bytes);
+  static TokenBuffer readMarkedTokens(PackedReader reader) {
     readVersion(reader);
     TokenBuffer tokens = new TokenBuffer(/* hasNativeIds= */ true);
     PackedSchema.readSchema(reader, 0).copyValue(reader, tokens);

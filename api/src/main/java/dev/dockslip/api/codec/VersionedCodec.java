@@ -124,6 +124,20 @@ public final class VersionedCodec<T> implements Codec<T> {
     return decodeBytes(bytes, /* isStored= */ true);
   }
 
+  /** Returns whether {@code value} or, with the default codec, a part of it is a {@code type}. */
+  public boolean containsClass(T value, Class<?> type) {
+    return type.isInstance(value)
+        || (stateJson != null && ObjectTrees.containsClass(stateJson, value, type));
+  }
+
+  @Nullable JsonCodec<T> findStateJson() {
+    return stateJson;
+  }
+
+  int getVersion() {
+    return version;
+  }
+
   private T decodeBytes(byte[] bytes, boolean isStored) {
     T value = stateJson == null ? null : stateJson.getPackedCodec().unpackFields(bytes, version);
     if (value != null) {
@@ -159,7 +173,9 @@ public final class VersionedCodec<T> implements Codec<T> {
       return decodeContent(packed.toJson(), /* isMarked= */ true);
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
-    return value == null ? stateJson.decodeTokens(PackedValue.readMarkedTokens(bytes)) : value;
+    return value == null
+        ? stateJson.decodeTokens(PackedValue.readMarkedTokens(new PackedReader(bytes)))
+        : value;
   }
 
   /** The exception reports an ambiguity, and a handler cannot catch it. */

@@ -435,6 +435,7 @@ public final class InvocationContext implements Context {
   public void deleteKey() {
     guard.checkActive();
     data.clear();
+    StateViews.clearSlots(guard, _ -> true);
     effects.isKeyDeleted = true;
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.dockslip.api.codec.AddedFields;
 import dev.dockslip.engine.journal.KeyId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,12 @@ final class RunGuard {
 
   /** Null unless the run replays calls that data format 1 may have journaled. */
   @Nullable WrittenState writtenState;
+
+  /** Null until the run reads a value with added fields. */
+  @Nullable AddedFields addedFields;
+
+  /** The latest read of a value without added fields. */
+  StateViews.@Nullable PlainRead<?> lastPlainRead;
 
   private final KeyId keyId;
   private final Thread ownerThread = Thread.currentThread();

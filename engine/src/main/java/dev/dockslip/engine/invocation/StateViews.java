@@ -1,6 +1,8 @@
 package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.MapState;
@@ -8,6 +10,7 @@ import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.api.codec.AddedFields;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Limits;
@@ -18,10 +21,47 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The typed views of {@link KeyData} that handlers get. */
 final class StateViews {
+  /** {@code entryKey} is null for a value state. */
+  private record Slot(String name, @Nullable String entryKey) {}
+
+  /** A decoded value that had no added fields, linked to the run's earlier ones. */
+  record PlainRead<T>(VersionedCodec<T> codec, T value, @Nullable PlainRead<?> previous) {
+    boolean containsClass(Class<?> type) {
+      return codec.containsClass(value, type);
+    }
+  }
+
   private StateViews() {}
+
+  static void clearSlots(RunGuard guard, Predicate<Object> condition) {
+    if (guard.addedFields != null) {
+      try {
+        guard.addedFields.clearSlots(condition);
+      } catch (IllegalArgumentException ambiguity) {
+        throw abortForAddedFields(guard, ambiguity);
+      }
+    }
+  }
+
+  private static Error abortForAddedFields(RunGuard guard, RuntimeException cause) {
+    return guard.abortForState(
+        "the state could lose fields that another version has added: %s; deploy that version, or name the fields in @JsonIgnoreProperties"
+            .formatted(cause.getMessage()),
+        cause);
+  }
+
+  private static boolean isClassOfPlainRead(RunGuard guard, Class<?> type) {
+    PlainRead<?> read = guard.lastPlainRead;
+    while (read != null && !read.containsClass(type)) {
+      read = read.previous();
+    }
+    return read != null;
+  }
 
   record ValueView<T>(ValueState<T> state, KeyData data, RunGuard guard) implements StoredValue<T> {
     @Override
@@ -33,13 +73,13 @@ final class StateViews {
       }
       return bytes == null
           ? Optional.empty()
-          : Optional.of(decodeState(state.name(), state.codec(), bytes, guard));
+          : Optional.of(decodeState(state.name(), null, state.codec(), bytes, guard));
     }
 
     @Override
     public void set(T value) {
       guard.checkActive();
-      byte[] stored = encodeState("state value", state.codec(), value, guard);
+      byte[] stored = encodeState(state.name(), null, state.codec(), value, guard);
       data.setValue(state.name(), stored);
       if (guard.writtenState != null) {
         guard.writtenState.recordValue(state.name(), stored);
@@ -50,6 +90,7 @@ final class StateViews {
     public void clear() {
       guard.checkActive();
       data.removeValue(state.name());
+      clearSlots(guard, new Slot(state.name(), null)::equals);
     }
   }
 
@@ -58,14 +99,17 @@ final class StateViews {
     @Override
     public Optional<V> get(String entryKey) {
       checkEntryKey(entryKey);
-      return Optional.ofNullable(data.getMapEntry(state.name(), entryKey)).map(this::decodeEntry);
+      return Optional.ofNullable(data.getMapEntry(state.name(), entryKey))
+          .map(bytes -> decodeEntry(entryKey, bytes));
     }
 
     @Override
     public void put(String entryKey, V value) {
       checkEntryKey(entryKey);
       data.putMapEntry(
-          state.name(), entryKey, encodeState("map entry", state.valueCodec(), value, guard));
+          state.name(),
+          entryKey,
+          encodeState(state.name(), entryKey, state.valueCodec(), value, guard));
       checkEffectSize.run();
     }
 
@@ -73,6 +117,7 @@ final class StateViews {
     public void remove(String entryKey) {
       checkEntryKey(entryKey);
       data.removeMapEntry(state.name(), entryKey);
+      clearSlots(guard, new Slot(state.name(), entryKey)::equals);
       checkEffectSize.run();
     }
 
@@ -80,6 +125,12 @@ final class StateViews {
     public void clear() {
       guard.checkActive();
       data.clearMap(state.name());
+      clearSlots(
+          guard,
+          slot ->
+              slot instanceof Slot(String name, String entryKey)
+                  && entryKey != null
+                  && name.equals(state.name()));
     }
 
     @Override
@@ -96,7 +147,7 @@ final class StateViews {
                 .formatted(entries.size(), state.name(), Limits.MAX_MAP_PAGE_BYTES, limit));
       }
       return entries.stream()
-          .map(entry -> Map.entry(entry.name(), decodeEntry(entry.value())))
+          .map(entry -> Map.entry(entry.name(), decodeEntry(entry.name(), entry.value())))
           .toList();
     }
 
@@ -105,8 +156,8 @@ final class StateViews {
       Limits.checkKey("map entry key", entryKey);
     }
 
-    private V decodeEntry(byte[] bytes) {
-      return decodeState(state.name(), state.valueCodec(), bytes, guard);
+    private V decodeEntry(String entryKey, byte[] bytes) {
+      return decodeState(state.name(), entryKey, state.valueCodec(), bytes, guard);
     }
   }
 
@@ -175,17 +226,31 @@ final class StateViews {
   }
 
   private static <T> byte[] encodeState(
-      String description, Codec<T> codec, T value, RunGuard guard) {
+      String name, @Nullable String entryKey, Codec<T> codec, T value, RunGuard guard) {
     VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
-    byte[] stored =
-        Limits.checkPayload(description, versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES));
+    byte[] stored = versioned.encodeStored(value, Limits.MAX_PAYLOAD_BYTES);
+    if (guard.addedFields != null) {
+      try {
+        byte[] extended =
+            guard.addedFields.encodeValue(
+                new Slot(name, entryKey),
+                versioned,
+                value,
+                type -> isClassOfPlainRead(guard, type));
+        stored = requireNonNullElse(extended, stored);
+      } catch (RuntimeException failure) {
+        throw abortForAddedFields(guard, failure);
+      }
+    }
+    Limits.checkPayload(entryKey == null ? "state value" : "map entry", stored);
     if (guard.writtenState != null) {
       guard.writtenState.recordWrite(versioned, value, stored);
     }
     return stored;
   }
 
-  private static <T> T decodeState(String name, Codec<T> codec, byte[] stored, RunGuard guard) {
+  private static <T> T decodeState(
+      String name, @Nullable String entryKey, Codec<T> codec, byte[] stored, RunGuard guard) {
     byte[] bytes = guard.writtenState == null ? stored : guard.writtenState.recordRead(stored);
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
@@ -194,8 +259,18 @@ final class StateViews {
           && versioned.changesOnRewrite(value, bytes, Limits.MAX_PAYLOAD_BYTES)) {
         throw new IllegalArgumentException("a write would change what another version has stored");
       }
+      guard.lastPlainRead = new PlainRead<>(versioned, value, guard.lastPlainRead);
       return value;
     } catch (Throwable failure) {
+      if (!guard.canChangeVersion && failure instanceof RuntimeException) {
+        guard.addedFields = requireNonNullElseGet(guard.addedFields, AddedFields::new);
+        T value =
+            guard.addedFields.tryDecode(
+                new Slot(name, entryKey), VersionedCodec.fromCodec(codec), bytes);
+        if (value != null) {
+          return value;
+        }
+      }
       String error = RunResult.Failed.fromThrowable(RunResult.Recovery.PAUSE, failure).error();
       throw guard.abortForState("state '" + name + "' cannot be decoded: " + error, failure);
     }

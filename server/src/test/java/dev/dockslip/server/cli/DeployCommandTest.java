@@ -59,7 +59,7 @@ class DeployCommandTest {
   private Producer producer;
 
   @Test
-  void deploysChecksAndRollsBack() throws IOException {
+  void deploysChecksAndRollsBackWithoutPausingAKeyOrLosingAField() throws IOException {
     Path first = buildJar("first", "", "url", "new Counter(count)");
     Path second =
         buildJar(
@@ -94,12 +94,12 @@ class DeployCommandTest {
 
       assertThat(runCommand("deploy", "rollback").expectSuccess())
           .contains("version %s, rolled back [%s]".formatted(firstVersion, secondVersion));
-      assertReplies("other-", "", "{\"count\":1}");
+      assertReplies("", "{\"count\":5}");
       runCommand("deploy", "rollback").expectError("no previous version");
 
       runCommand("deploy", second, "--accept-differences").expectSuccess();
       restartWithDamagedBundle(cluster.getNode(2), secondVersion);
-      assertReplies("", "{\"count\":5,\"note\":\"kept\"}");
+      assertReplies("", "{\"count\":6,\"note\":\"kept\"}");
       CommandResult.runCommand(
               "cluster", "up", "--data-directory", directory.resolve("cluster"), "--app", first)
           .expectError("dockslip deploy");
@@ -161,13 +161,9 @@ class DeployCommandTest {
   }
 
   private void assertReplies(String event, String expectedReply) {
-    assertReplies("key-", event, expectedReply);
-  }
-
-  private void assertReplies(String keyPrefix, String event, String expectedReply) {
     assertThat(
             IntStream.range(0, KEY_COUNT)
-                .mapToObj(index -> producer.submit(COUNTERS, keyPrefix + index, event))
+                .mapToObj(index -> producer.submit(COUNTERS, "key-" + index, event))
                 .toList())
         .map(outcome -> awaitResult(outcome).decodeReply(Codec.utf8()).orElseThrow())
         .containsOnly(expectedReply);
