@@ -72,3 +72,14 @@ The partition already has a row for each idempotency key, so the check is one re
 - A leader counts records in plain fields, and adds them to the node's counters once per committed entry. Latency is recorded once per request, and gauges are sampled twice a second, so a scrape takes no engine lock.
 - Setting SLF4J's MDC would cost several map operations per event. The watchdog already stores each thread's current run, so the logger reads that when a line is written. That needs a provider of our own.
 - Trace context is stored as text behind a one-byte flag. We create no spans: a span id would have to be replay-stable, and nothing would export it. Timers carry no context, because each would store it for hours.
+
+## Batches without positions
+
+A stateless gateway has no ordered source, and a trial user who reused a position lost an event. A line may now carry an idempotency key.
+
+| option | |
+| --- | --- |
+| Idempotency keys inside the producer protocol | A second deduplication in the hot path, and in splits and restores |
+| **Each line is a single event, 1,024 at a time** | Nothing new is stored, and a line deduplicates against a single request. It costs a frame and a stored key per line; the rate was not measured |
+
+Sending a key's lines one after the other would give a hub one event per commit. Each line names its predecessor instead, which the partition already checks.

@@ -19,10 +19,13 @@ final class BatchParser {
   static final int MAX_EVENT_COUNT = 100_000;
 
   private final Set<String> keyTypes;
+  private final boolean hasProducer;
   private final List<Line> lines = new ArrayList<>();
   private final EventLineParser parser = new EventLineParser(this::addLine);
 
-  BatchParser(Set<String> keyTypes) {
+  /** With {@code hasProducer}, each line needs a position, and otherwise an idempotency key. */
+  BatchParser(Set<String> keyTypes, boolean hasProducer) {
+    this.hasProducer = hasProducer;
     this.keyTypes = keyTypes;
   }
 
@@ -39,8 +42,16 @@ final class BatchParser {
 
   private void addLine(Line line) {
     Submission submission = line.submission();
-    if (submission.position() == Submission.NEXT_POSITION) {
-      throw new IllegalArgumentException("field 'position' is missing");
+    boolean hasPosition = submission.position() != Submission.NEXT_POSITION;
+    if (hasProducer ? line.idempotencyKey() != null : hasPosition) {
+      throw new IllegalArgumentException(
+          hasProducer
+              ? "field 'idempotency_key' excludes parameter 'producer'"
+              : "parameter 'producer' is missing, and field 'position' needs it");
+    }
+    if (!hasPosition && line.idempotencyKey() == null) {
+      throw new IllegalArgumentException(
+          "field '%s' is missing".formatted(hasProducer ? "position" : "idempotency_key"));
     }
     if (!keyTypes.contains(submission.keyType())) {
       throw new IllegalArgumentException(

@@ -48,15 +48,14 @@ final class BatchRequest implements BodyHandler {
     // The size limit of the batch bounds the producer's buffer, so no submission blocks.
     settings =
         ProducerSettings.named(request.getParameter("producer"))
-            .withAcknowledgement(
-                parseAcknowledgement(request.getParameter("acknowledgement", "processed")))
+            .withAcknowledgement(parseAcknowledgement(request))
             .withDeliveryTimeout(DELIVERY_TIMEOUT)
             .withRetainedReplies()
             .withJsonComparison()
             .withMaxBufferedBytes(Long.MAX_VALUE);
     previousPosition = request.getNumber("previous_position", 0, Long.MAX_VALUE, DENSE_POSITIONS);
     traceContext = request.findTraceContext();
-    parser = new BatchParser(context.application().keyTypes().keySet());
+    parser = new BatchParser(context.application().keyTypes().keySet(), /* hasProducer= */ true);
   }
 
   @Override
@@ -240,7 +239,8 @@ final class BatchRequest implements BodyHandler {
         : problem.addMember("outcome", Outcome.Status.NOT_APPLIED);
   }
 
-  private static ProducerSettings.Acknowledgement parseAcknowledgement(String text) {
+  static ProducerSettings.Acknowledgement parseAcknowledgement(ApiRequest request) {
+    String text = request.getParameter("acknowledgement", "processed");
     return switch (text) {
       case "processed" -> ProducerSettings.Acknowledgement.PROCESSED;
       case "accepted" -> ProducerSettings.Acknowledgement.ACCEPTED;

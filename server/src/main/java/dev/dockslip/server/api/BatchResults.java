@@ -39,9 +39,12 @@ final class BatchResults {
       long resumePosition,
       List<RawValue> results) {}
 
+  private record IdempotentBatchResult(
+      Outcome.Status outcome, int eventCount, int failedCount, List<RawValue> results) {}
+
   private record LineResult(
       int line,
-      long position,
+      @Nullable Long position,
       Outcome.Status outcome,
       @Nullable Object reply,
       @Nullable String error,
@@ -112,6 +115,12 @@ final class BatchResults {
     }
   }
 
+  /** Takes in the durable outcome of a line that has no position. */
+  void addNewOutcome(Line line, Outcome outcome) {
+    isProcessed &= outcome.status() != Outcome.Status.ACCEPTED;
+    addResult(line, outcome);
+  }
+
   /** Takes in the current outcome of a duplicate, unless no line has {@code position}. */
   void addEarlierOutcome(Outcome outcome, long position) {
     int index =
@@ -145,6 +154,15 @@ final class BatchResults {
             unverifiedCount,
             failedLineNumbers.cardinality(),
             Math.max(resumePosition, lines.isEmpty() ? 0 : lines.getLast().submission().position()),
+            List.copyOf(resultsByLine.values())));
+  }
+
+  ApiResponse createResponseWithoutPositions() {
+    return ApiResponse.ofJson(
+        new IdempotentBatchResult(
+            isProcessed ? Outcome.Status.PROCESSED : Outcome.Status.ACCEPTED,
+            lines.size(),
+            failedLineNumbers.cardinality(),
             List.copyOf(resultsByLine.values())));
   }
 
@@ -187,7 +205,7 @@ final class BatchResults {
     return Json.encode(
         new LineResult(
             line.number(),
-            line.submission().position(),
+            line.idempotencyKey() == null ? Long.valueOf(line.submission().position()) : null,
             outcome.status(),
             reply == null ? null : PayloadJson.convertToJson(reply),
             omitsDetail ? null : outcome.error(),

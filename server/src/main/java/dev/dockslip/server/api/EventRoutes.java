@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Submits events: one with an idempotency key, or a batch with a producer's positions. */
+/** Submits events: one with an idempotency key, or a batch with positions or such keys. */
 final class EventRoutes {
   private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
   private static final String PREVIOUS_KEY_HEADER = "Previous-Idempotency-Key";
@@ -37,11 +37,13 @@ final class EventRoutes {
   private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
 
   private final ApiContext context;
+  private final EventLoop loop;
   private final OpenProducers producers;
 
   EventRoutes(ApiContext context, EventLoop loop) {
     producers = new OpenProducers(loop);
     this.context = context;
+    this.loop = loop;
   }
 
   List<Route> createRoutes() {
@@ -54,8 +56,17 @@ final class EventRoutes {
         Route.post("/v1/events", Role.PRODUCE)
             .acceptQuery("producer", "previous_position", "acknowledgement")
             .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
-            .allowConcurrency(request -> new Concurrency.Batch(request.getParameter("producer")))
-            .handleChunks(request -> new BatchRequest(context, producers, request)));
+            .allowConcurrency(EventRoutes::classifyBatch)
+            .handleChunks(
+                request ->
+                    request.parameters().containsKey("producer")
+                        ? new BatchRequest(context, producers, request)
+                        : new IdempotentBatchRequest(context, loop, request)));
+  }
+
+  private static Concurrency classifyBatch(ApiRequest request) {
+    String producer = request.parameters().get("producer");
+    return producer == null ? new Concurrency.Exclusive() : new Concurrency.Batch(producer);
   }
 
   private static Concurrency classifyEvent(ApiRequest request) {

@@ -65,6 +65,10 @@ final class SubmitCommand extends AdminCommand {
     EventLineParser parser =
         new EventLineParser(
             line -> {
+              if (line.idempotencyKey() != null) {
+                throw new IllegalArgumentException(
+                    "field 'idempotency_key' is for POST /v1/events; this command deduplicates by position");
+              }
               client.checkKeyType(line.submission().keyType());
               spool.appendLine(line);
             });

@@ -27,7 +27,11 @@ public final class EventLineParser {
    *
    * @param submission has {@link Submission#NEXT_POSITION} if the line names no position
    */
-  public record Line(int number, Submission submission) {}
+  public record Line(int number, Submission submission, @Nullable String idempotencyKey) {
+    public Line(int number, Submission submission) {
+      this(number, submission, null);
+    }
+  }
 
   private final Consumer<Line> listener;
   private final ByteArrayOutputStream openLine = new ByteArrayOutputStream();
@@ -85,7 +89,7 @@ public final class EventLineParser {
     openLine.reset();
     try (JsonParser parser = Json.createParser(line)) {
       if (parser.nextToken() != null) {
-        acceptSubmission(parseSubmission(parser, line));
+        acceptLine(parseLine(parser, line));
       }
     } catch (JacksonException exception) {
       throw new InvalidLineException(
@@ -99,7 +103,8 @@ public final class EventLineParser {
     lineNumber = Math.incrementExact(lineNumber);
   }
 
-  private void acceptSubmission(Submission submission) {
+  private void acceptLine(Line line) {
+    Submission submission = line.submission();
     Limits.checkKey("key", submission.key());
     if (submission.position() != Submission.NEXT_POSITION) {
       if (submission.position() <= lastPosition) {
@@ -108,22 +113,24 @@ public final class EventLineParser {
       }
       lastPosition = submission.position();
     }
-    listener.accept(new Line(lineNumber, submission));
+    listener.accept(line);
   }
 
-  private static Submission parseSubmission(JsonParser parser, byte[] line) {
+  private Line parseLine(JsonParser parser, byte[] line) {
     if (!parser.isExpectedStartObjectToken()) {
       throw new IllegalArgumentException("expected one JSON object on each line");
     }
     Long position = null;
     String keyType = null;
     String key = null;
-
+    String idempotencyKey = null;
     byte[] event = null;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       switch (name) {
         case "position" -> position = setOnce(name, position, readInteger(parser));
+        case "idempotency_key" ->
+            idempotencyKey = setOnce(name, idempotencyKey, readString(parser));
         case "key_type" -> keyType = setOnce(name, keyType, readString(parser));
         case "key" -> key = setOnce(name, key, readString(parser));
         case "event" -> event = setOnce("event", event, copyValue(parser, line));
@@ -131,7 +138,9 @@ public final class EventLineParser {
             event = setOnce("event", event, Base64.getDecoder().decode(readString(parser)));
         default ->
             throw new IllegalArgumentException(
-                "unknown field '" + name + "'; expected position, key_type, key and event");
+                "unknown field '"
+                    + name
+                    + "'; expected position or idempotency_key, key_type, key and event");
       }
     }
     if (parser.nextToken() != null) {
@@ -143,7 +152,13 @@ public final class EventLineParser {
             requireField("key_type", keyType),
             requireField("key", key),
             requireField("event", event));
-    return position == null ? submission : submission.withPosition(position);
+    if (idempotencyKey != null) {
+      Limits.checkKey("idempotency key", idempotencyKey);
+    }
+    return new Line(
+        lineNumber,
+        position == null ? submission : submission.withPosition(position),
+        idempotencyKey);
   }
 
   /** Returns the bytes of the current value as they were sent, so that no number is rounded. */

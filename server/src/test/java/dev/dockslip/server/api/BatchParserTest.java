@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchParserTest {
-  private final BatchParser parser = new BatchParser(Set.of("item"));
+  private final BatchParser parser = new BatchParser(Set.of("item"), /* hasProducer= */ true);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7, 1000})

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -527,6 +528,70 @@ class HttpApiTest {
     assertThat(cluster.readHistory("batch")).containsExactly("1", "5", "6");
     assertThat(selectNode().submitBatch("producer=retry").getJson().get("resume_position").asInt())
         .isEqualTo(6);
+  }
+
+  @Test
+  void batchWithIdempotencyKeysAppliesEachLineOnceAndInOrder() {
+    List<String> values = IntStream.range(0, 1500).mapToObj(Integer::toString).toList();
+    String[] lines =
+        values.stream()
+            .map(value -> createIdempotentLine(value, "keyed-" + value.length(), value))
+            .toArray(String[]::new);
+    selectNode().submitScript("keyed-1", "0", RECORD.with("0")).expectStatus(200);
+    selectNode().submitBatch("", lines[1], lines[1], lines[0], lines[2]).expectStatus(200);
+
+    JsonNode result = selectNode().submitBatch("", lines).expectStatus(200);
+
+    assertThat(result.get("results")).hasSize(lines.length);
+    assertThat(result.at("/results/1").toString())
+        .isEqualTo("{\"line\":2,\"outcome\":\"processed\",\"reply\":[\"1\"]}");
+    assertThat(cluster.readHistory("keyed-1")).isEqualTo(values.subList(0, 10));
+    assertThat(cluster.readHistory("keyed-4")).isEqualTo(values.subList(1000, 1500));
+  }
+
+  @Test
+  void batchWithIdempotencyKeysNamesItsInvalidAndConflictingLines() {
+    String first = createIdempotentLine("a", "keyed", "first");
+    String positioned = createLine(1, "keyed", RECORD.with("positioned"));
+    assertThat(
+            selectNode()
+                .submitBatch("", first, positioned)
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("line 2", "'producer' is missing");
+    assertThat(
+            selectNode()
+                .submitBatch("producer=keyed", first)
+                .expectProblem(400, "invalid-request", "not_applied"))
+        .contains("excludes parameter 'producer'");
+    selectNode()
+        .submitBatch("", first, createIdempotentLine("", "keyed", "empty"))
+        .expectProblem(400, "invalid-request", "not_applied");
+    assertThat(cluster.readHistory("keyed")).isEmpty();
+
+    ApiClient.Answer conflict =
+        selectNode()
+            .submitBatch(
+                "",
+                first,
+                createIdempotentLine("a", "keyed", "other"),
+                createIdempotentLine("b", "keyed", "second"));
+
+    conflict.expectProblem(422, "idempotency-key-reused", "unknown");
+    assertThat(conflict.getJson().get("conflicting_lines").toString()).isEqualTo("[2]");
+    assertThat(cluster.readHistory("keyed")).containsExactly("first", "second");
+  }
+
+  private static String createIdempotentLine(String idempotencyKey, String key, String value) {
+    return ApiClient.JSON.writeValueAsString(
+        Map.of(
+            "idempotency_key",
+            idempotencyKey,
+            "key_type",
+            "script",
+            "key",
+            key,
+            "event",
+            List.of(RECORD.with(value))));
   }
 
   @Test
