@@ -110,6 +110,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 
 - [Listing, exporting and broadcasting](key-listing.md)
 - [Search attributes](search-attributes.md)
+- [Erasure](erasure.md)
 
 ## Speed
 

@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "A partition has no backup, because its leader has no archive.uri"
 
+      - alert: DockslipErasureOverdue
+        expr: dockslip_erasure_lag_seconds > dockslip_erasure_deadline_seconds
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has missed erasure.deadline; its log names the cause"
+
       - alert: DockslipArchiveLagging
         expr: max by (partition) (dockslip_archive_lag_seconds) > 30
         for: 1m

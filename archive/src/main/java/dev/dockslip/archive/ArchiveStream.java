@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * log/LAST-PREVIOUS           a {@link Segment}
  * checkpoints/INDEX           a {@link CheckpointManifest}
  * rows/INDEX-UPLOAD/NUMBER    one of its chunks, compressed with LZ4
+ * erasures/INDEX-TIME         see {@link ErasureLedger}
  * </pre>
  */
 public final class ArchiveStream {
@@ -39,6 +40,10 @@ public final class ArchiveStream {
     store = archive.getStore();
     logDirectory = directory + "log/";
     checkpointDirectory = directory + "checkpoints/";
+  }
+
+  public ErasureLedger getErasures() {
+    return new ErasureLedger(archive, directory);
   }
 
   public int getRecoveryId() {
@@ -132,6 +137,16 @@ public final class ArchiveStream {
     listAllSegments().reversed().stream()
         .filter(range -> range.lastIndex() < index)
         .forEach(range -> names.add(getSegmentName(range)));
+    // The segment with the checkpoint's entry stays, and may have earlier ones.
+    long keptIndex =
+        listSegmentsAround(index).stream()
+            .filter(range -> range.contains(index))
+            .mapToLong(SegmentRange::previousIndex)
+            .min()
+            .orElse(index);
+    getErasures().listItems().stream()
+        .filter(item -> item.index() <= keptIndex)
+        .forEach(item -> names.add(item.name()));
     return names;
   }
 

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * @param byteCount the stored size of all chunks
  * @param logOffset the {@link SegmentHeader#endOffset} of the stream when the upload started
  * @param isBase whether the archive may lack the entries up to {@code checkpoint}
+ * @param timeMillis when the upload ended
  */
 public record CheckpointManifest(
     Checkpoint checkpoint,
@@ -19,7 +20,8 @@ public record CheckpointManifest(
     int chunkCount,
     long byteCount,
     long logOffset,
-    boolean isBase) {
+    boolean isBase,
+    long timeMillis) {
   static CheckpointManifest readFrom(ByteReader reader) {
     return new CheckpointManifest(
         Checkpoint.readFrom(ByteBuffer.wrap(reader.readBytes())),
@@ -27,7 +29,8 @@ public record CheckpointManifest(
         reader.readVarintAsInt(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readVarint());
   }
 
   ByteWriter encode() {
@@ -37,6 +40,7 @@ public record CheckpointManifest(
         .writeVarint(chunkCount)
         .writeVarint(byteCount)
         .writeVarint(logOffset)
-        .writeBoolean(isBase);
+        .writeBoolean(isBase)
+        .writeVarint(timeMillis);
   }
 }

@@ -368,6 +368,16 @@ public final class Admin {
     return new KeyBroadcast(router, keyType, name, payload, progressListener).start();
   }
 
+  /**
+   * Erases a key for good: its state, timers, journal, waiting inputs, calls, dead letters, stored
+   * replies and kept emits. None of that can be read once the future has completed, and the nodes
+   * remove the bytes within their {@code erasure.deadline}. A resent input is still a duplicate,
+   * and a new one creates the key again. After a failure, repeat the command.
+   */
+  public CompletableFuture<Void> eraseKey(String keyType, String key) {
+    return KeyErasure.start(router, keyType, key);
+  }
+
   /** Reports what the partitions with suspended calls have lost in a recovery or a restore. */
   public CompletableFuture<LossReport> getLossReport() {
     // A sender's acknowledgements are compared with what its receiver has at a later time.

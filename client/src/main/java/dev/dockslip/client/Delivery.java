@@ -31,9 +31,7 @@ record Delivery<T>(
    */
   Cursor deliverEmits(int partition, Cursor cursor, long historyId, List<Emit> emits)
       throws Exception {
-    List<Emitted<T>> decoded =
-        Emitted.decodeEmits(partition, cursor.sequence(), emits, output.codec());
-    EmitBatch<T> batch = new EmitBatch<>(partition, cursor, historyId, decoded);
+    EmitBatch<T> batch = EmitBatch.decodeEmits(partition, cursor, historyId, emits, output.codec());
     handler.handleBatch(batch);
     return batch.getNextCursor();
   }

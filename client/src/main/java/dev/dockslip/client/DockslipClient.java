@@ -5,7 +5,6 @@ import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -213,16 +212,7 @@ public final class DockslipClient implements AutoCloseable {
                 maxWait.toMillis()),
             Response.PeekedEmits.class,
             maxWait)
-        .thenApply(
-            page ->
-                new EmitPage<>(
-                    page.previousSequence(),
-                    page.historyId(),
-                    Emitted.decodeEmits(
-                        partition,
-                        page.previousSequence(),
-                        Emit.readBlock(page.block()),
-                        output.codec())));
+        .thenApply(page -> EmitPage.decodePage(partition, page, output.codec()));
   }
 
   /** Passes the previews of all keys to {@code listener}, on the event loop. */

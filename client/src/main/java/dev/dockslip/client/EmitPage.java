@@ -1,5 +1,8 @@
 package dev.dockslip.client;
 
+import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.message.Emit;
+import dev.dockslip.protocol.message.Response;
 import java.util.List;
 
 /**
@@ -7,10 +10,25 @@ import java.util.List;
  *
  * @param previousSequence the sequence before that of the first emit
  * @param historyId that of a {@link Cursor} at the last sequence
+ * @param erasedCount the emits of erased keys, which {@code emits} omits
  */
-public record EmitPage<T>(long previousSequence, long historyId, List<Emitted<T>> emits) {
+public record EmitPage<T>(
+    long previousSequence, long historyId, List<Emitted<T>> emits, int erasedCount) {
+
+  /** Creates a page without erased emits. */
+  public EmitPage(long previousSequence, long historyId, List<Emitted<T>> emits) {
+    this(previousSequence, historyId, emits, /* erasedCount= */ 0);
+  }
+
+  static <T> EmitPage<T> decodePage(int partition, Response.PeekedEmits page, Codec<T> codec) {
+    List<Emit> stored = Emit.readBlock(page.block());
+    List<Emitted<T>> emits = Emitted.decodeEmits(partition, page.previousSequence(), stored, codec);
+    return new EmitPage<>(
+        page.previousSequence(), page.historyId(), emits, stored.size() - emits.size());
+  }
+
   /** Returns the sequence to continue after. */
   public long getLastSequence() {
-    return previousSequence + emits.size();
+    return previousSequence + emits.size() + erasedCount;
   }
 }

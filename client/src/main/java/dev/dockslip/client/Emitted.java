@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One committed emit. Within an output, {@code partition} and {@code sequence} identify it, and are
  * the same in every delivery.
  *
- * @param sequence counts the partition's emits to the output from 1, without gaps
+ * @param sequence counts the partition's emits to the output from 1. Only an erased key leaves gaps
  * @param traceContext that of the input that led to the emit, or null
  */
 public record Emitted<T>(
@@ -24,16 +24,23 @@ public record Emitted<T>(
     long invocationId,
     T value,
     @Nullable TraceContext traceContext) {
-  /** Decodes the consecutive {@code emits} that follow {@code previousSequence}. */
+  /**
+   * Decodes the consecutive {@code emits} that follow {@code previousSequence}, apart from erased
+   * ones.
+   */
   static <T> List<Emitted<T>> decodeEmits(
       int partition, long previousSequence, List<Emit> emits, Codec<T> codec) {
     List<Emitted<T>> decoded = new ArrayList<>(emits.size());
     long sequence = previousSequence;
     for (Emit emit : emits) {
+      sequence++;
+      if (emit.isErased()) {
+        continue;
+      }
       decoded.add(
           new Emitted<>(
               partition,
-              ++sequence,
+              sequence,
               emit.keyType(),
               emit.key(),
               emit.invocationId(),

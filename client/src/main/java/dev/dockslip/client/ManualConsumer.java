@@ -85,15 +85,12 @@ public final class ManualConsumer<T> {
             })
         .thenApply(
             emits ->
-                new EmitBatch<>(
+                EmitBatch.decodeEmits(
                     partition,
                     cursor,
                     emits.historyId(),
-                    Emitted.decodeEmits(
-                        partition,
-                        cursor.sequence(),
-                        Emit.readBlock(emits.block()),
-                        output.codec())));
+                    Emit.readBlock(emits.block()),
+                    output.codec()));
   }
 
   /** Lets the cluster delete the emits up to {@code cursor}. */

@@ -4,6 +4,7 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.protocol.Durations;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The limits of one node.
@@ -17,6 +18,7 @@ import java.time.Duration;
  * @param timerGracePeriod how long timers wait for a producer that is silent or stalled
  * @param handlerTimeout how long one run of a handler may take before its key is paused
  * @param limits the bounds that are not configurable
+ * @param erasureDeadline within which the node removes deleted bytes, or null if it does not
  */
 public record NodeSettings(
     long maxDirtyBytes,
@@ -25,7 +27,8 @@ public record NodeSettings(
     long maxBacklogBytes,
     Duration timerGracePeriod,
     Duration handlerTimeout,
-    EngineLimits limits) {
+    EngineLimits limits,
+    @Nullable Duration erasureDeadline) {
   public static final NodeSettings DEFAULT =
       new NodeSettings(
           1152L << 20,
@@ -46,6 +49,38 @@ public record NodeSettings(
     Durations.checkRange("handlerTimeout", handlerTimeout, /* minMillis= */ 1);
   }
 
+  /** Creates the settings of a node that erases no key. */
+  public NodeSettings(
+      long maxDirtyBytes,
+      long maxQueuedInputBytes,
+      long maxBufferBytes,
+      long maxBacklogBytes,
+      Duration timerGracePeriod,
+      Duration handlerTimeout,
+      EngineLimits limits) {
+    this(
+        maxDirtyBytes,
+        maxQueuedInputBytes,
+        maxBufferBytes,
+        maxBacklogBytes,
+        timerGracePeriod,
+        handlerTimeout,
+        limits,
+        /* erasureDeadline= */ null);
+  }
+
+  public NodeSettings withErasureDeadline(@Nullable Duration deadline) {
+    return new NodeSettings(
+        maxDirtyBytes,
+        maxQueuedInputBytes,
+        maxBufferBytes,
+        maxBacklogBytes,
+        timerGracePeriod,
+        handlerTimeout,
+        limits,
+        deadline);
+  }
+
   public NodeSettings withMaxBufferBytes(long byteCount) {
     return new NodeSettings(
         maxDirtyBytes,
@@ -54,7 +89,8 @@ public record NodeSettings(
         maxBacklogBytes,
         timerGracePeriod,
         handlerTimeout,
-        limits);
+        limits,
+        erasureDeadline);
   }
 
   public NodeSettings withMaxBacklogBytes(long byteCount) {
@@ -65,7 +101,8 @@ public record NodeSettings(
         byteCount,
         timerGracePeriod,
         handlerTimeout,
-        limits);
+        limits,
+        erasureDeadline);
   }
 
   public NodeSettings withTimerGracePeriod(Duration gracePeriod) {
@@ -76,7 +113,8 @@ public record NodeSettings(
         maxBacklogBytes,
         gracePeriod,
         handlerTimeout,
-        limits);
+        limits,
+        erasureDeadline);
   }
 
   public NodeSettings withLimits(EngineLimits newLimits) {
@@ -87,6 +125,7 @@ public record NodeSettings(
         maxBacklogBytes,
         timerGracePeriod,
         handlerTimeout,
-        newLimits);
+        newLimits,
+        erasureDeadline);
   }
 }

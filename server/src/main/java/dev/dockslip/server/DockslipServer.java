@@ -102,6 +102,7 @@ public final class DockslipServer implements AutoCloseable {
   private final NodeMetrics metrics;
 
   private volatile Supplier<@Nullable Application> applicationSupplier = () -> null;
+  private @Nullable DeletedDataPurge purge;
   private volatile boolean isClosing;
 
   /** Whether the node can still commit, as it does during the handover of a shutdown. */
@@ -239,6 +240,11 @@ public final class DockslipServer implements AutoCloseable {
     new IdleCpuSampler(Path.of("/proc"))
         .startSampling(
             startThreadPool("idle-cpu", 1), eventLoop, node.getReplication()::addIdleCpuSample);
+    DeletedDataPurge startedPurge = purge;
+    if (startedPurge != null) {
+      eventLoop.execute(() -> startedPurge.poll(node));
+      closeActions.push(() -> runOnEventLoop(startedPurge::stop));
+    }
     httpApi.connect(configuration.getMember().clientAddress());
     LOGGER.info(
         "Node {} of cluster {} listens for clients on {}, for peers on {} and for HTTP on {}",
@@ -252,9 +258,22 @@ public final class DockslipServer implements AutoCloseable {
   private NodeEnvironment createEnvironment(
       Application application, NettyNetwork network, CompletableFuture<DockslipClient> client)
       throws IOException {
-    LogStore log = openLog();
+    WriteAheadLog log = openLog();
     RocksDbStateStore stateStore = dataDirectory.openStateStore();
+    // This thread ends after the store, whose closing aborts its work.
+    Executor purgeExecutor = startThreadPool("purge", 1);
     closeActions.push(stateStore);
+    Duration erasureDeadline = configuration.nodeSettings().erasureDeadline();
+    if (erasureDeadline != null) {
+      purge =
+          callOnEventLoop(
+              () ->
+                  new DeletedDataPurge(
+                      erasureDeadline, log, stateStore, eventLoop, purgeExecutor, wallClock));
+    }
+    metrics.addPurge(
+        purge == null ? () -> 0 : purge::getLagSeconds,
+        erasureDeadline == null ? Duration.ZERO : erasureDeadline);
 
     // Checkpoints take long, so they do not share the log's threads.
     Executor backgroundExecutor =
@@ -321,7 +340,7 @@ public final class DockslipServer implements AutoCloseable {
             new SplittableRandom(new SecureRandom().nextLong())));
   }
 
-  private LogStore openLog() throws IOException {
+  private WriteAheadLog openLog() throws IOException {
     WriteAheadLog log =
         dataDirectory.openLog(
             eventLoop,

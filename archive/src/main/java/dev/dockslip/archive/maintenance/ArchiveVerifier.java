@@ -4,6 +4,7 @@ import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
+import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.restore.PartitionPlan;
@@ -36,19 +37,31 @@ public final class ArchiveVerifier {
   }
 
   private final Archive archive;
+  private final Instant minErasureTime;
   private final Set<String> problems = new LinkedHashSet<>();
   private long objectCount;
   private @Nullable Instant restorableUntil;
   private @Nullable Segment previousSegment;
 
-  private ArchiveVerifier(Archive archive) {
+  private ArchiveVerifier(Archive archive, Instant minErasureTime) {
+    this.minErasureTime = minErasureTime;
     this.archive = archive;
   }
 
   /** See {@link RestorePlan#verifyObjects} for the executors. A failure of the store is thrown. */
   public static Report verifyArchive(
       Archive archive, Executor partitionExecutor, Executor readExecutor) throws IOException {
-    ArchiveVerifier verifier = new ArchiveVerifier(archive);
+    return verifyArchive(archive, Instant.MIN, partitionExecutor, readExecutor);
+  }
+
+  /**
+   * Also names each key's data that is still stored although it was erased before {@code
+   * minErasureTime}.
+   */
+  public static Report verifyArchive(
+      Archive archive, Instant minErasureTime, Executor partitionExecutor, Executor readExecutor)
+      throws IOException {
+    ArchiveVerifier verifier = new ArchiveVerifier(archive, minErasureTime);
     for (long planId : archive.listPlanIds()) {
       verifier.checkObject(() -> RestorePlan.load(archive, planId));
     }
@@ -71,6 +84,7 @@ public final class ArchiveVerifier {
     runCheck(() -> objectCount += archive.readReceipts(timelineId).size());
     for (ArchiveStream stream : archive.listStreams(timelineId)) {
       runCheck(() -> verifyStream(stream));
+      runCheck(() -> verifyErasures(stream));
     }
   }
 
@@ -119,6 +133,17 @@ public final class ArchiveVerifier {
         problems.add(stream.createMissingSegmentException(range.previousIndex()).getMessage());
       }
       checkObject(() -> verifySegment(stream, range));
+    }
+  }
+
+  private void verifyErasures(ArchiveStream stream) throws IOException {
+    for (ErasureLedger.Item item : stream.getErasures().listItems()) {
+      checkObject(() -> stream.getErasures().readKeys(item));
+      if (item.time().isBefore(minErasureTime)) {
+        problems.add(
+            "%s still has a key that was erased at %s, which misses erasure.deadline; run 'dockslip backup expire' with fewer days"
+                .formatted(stream, item.time()));
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.dockslip.archive.SegmentRange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 
 /** A point of a partition's stream, which can only move back. It holds one segment in memory. */
 final class StreamCursor {
@@ -52,8 +53,11 @@ final class StreamCursor {
     while (low <= high) {
       long middle = (low + high) >>> 1;
       SegmentRange range = stream.findSegment(middle);
-      if (range != null
-          && stream.readSegmentHeader(range).getPrevious().timeMillis() > time.toEpochMilli()) {
+      if (range != null && range.isEmpty() && startsAfter(stream, range, time)) {
+        // An idle partition's empty segment hides the one that ends with the same index.
+        range = Objects.requireNonNullElse(stream.findSegmentEndingAt(range.lastIndex()), range);
+      }
+      if (range != null && startsAfter(stream, range, time)) {
         after = range;
         high = range.lastIndex() - 1;
       } else {
@@ -81,6 +85,11 @@ final class StreamCursor {
       cursor.moveBack("its time is after " + time);
     }
     return cursor;
+  }
+
+  private static boolean startsAfter(ArchiveStream stream, SegmentRange range, Instant time)
+      throws IOException {
+    return stream.readSegmentHeader(range).getPrevious().timeMillis() > time.toEpochMilli();
   }
 
   LogPoint getPoint() {

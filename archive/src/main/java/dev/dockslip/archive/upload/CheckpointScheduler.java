@@ -43,7 +43,11 @@ final class CheckpointScheduler {
         Math.max(
             LOG_BYTES_PER_CHECKPOINT_BYTE * lastManifest.byteCount(),
             node.settings.getMinCheckpointIntervalBytes());
-    if (offset - lastManifest.logOffset() < intervalBytes
+    boolean isOutdated =
+        index > lastManifest.checkpoint().index()
+            && node.environment.getWallClockMillis() - lastManifest.timeMillis()
+                >= node.settings.getMaxCheckpointAgeMillis();
+    if ((offset - lastManifest.logOffset() < intervalBytes && !isOutdated)
         || node.checkpointUploadCount > 0
         || node.environment.eventLoop().getNanoTime() - nextAttemptNanos < 0) {
       return;

@@ -91,7 +91,14 @@ final class CheckpointUpload {
       return Optional.empty();
     }
     CheckpointManifest manifest =
-        new CheckpointManifest(checkpoint, uploadId, chunkCount, byteCount, logOffset, isBase);
+        new CheckpointManifest(
+            checkpoint,
+            uploadId,
+            chunkCount,
+            byteCount,
+            logOffset,
+            isBase,
+            node.environment.getWallClockMillis());
     stream.writeCheckpoint(manifest);
     return Optional.of(manifest);
   }

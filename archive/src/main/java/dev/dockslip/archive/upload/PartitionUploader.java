@@ -296,6 +296,11 @@ final class PartitionUploader implements LogUploader {
                 start.completeTimeMillis(), Math.max(commitTimeMillis, end.entry().timeMillis())),
             start.offset() + costBytes);
     Segment segment = new Segment(header, entries);
+    if (node.settings.erasureDeadline() != null) {
+      for (Entry entry : entries) {
+        stream.getErasures().writeErasures(entry);
+      }
+    }
     stream.appendSegment(segment, start.range());
     return Tail.create(segment, end);
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -56,5 +57,9 @@ public record UploadEnvironment(
     return failure instanceof ArchiveException || failure.getClass() == IOException.class
         ? String.valueOf(failure.getMessage())
         : failure.toString();
+  }
+
+  long getWallClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(wallClockNanos.getAsLong());
   }
 }

@@ -1,6 +1,7 @@
 package dev.dockslip.archive.upload;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a node writes the archive.
@@ -8,10 +9,31 @@ import java.time.Duration;
  * @param uploadInterval how long a partition collects entries for one segment
  * @param maxBacklogBytes the size of one partition's unarchived log at which it refuses input
  * @param objectBytes the approximate maximum size of a segment, and of a chunk of rows
+ * @param erasureDeadline null if no key is erased
  */
-public record UploadSettings(Duration uploadInterval, long maxBacklogBytes, int objectBytes) {
+public record UploadSettings(
+    Duration uploadInterval,
+    long maxBacklogBytes,
+    int objectBytes,
+    @Nullable Duration erasureDeadline) {
   public static final UploadSettings DEFAULT =
       new UploadSettings(Duration.ofSeconds(1), 4L << 30, 4 << 20);
+
+  private static final int CHECKPOINTS_PER_ERASURE_DEADLINE = 4;
+
+  /** Creates the settings of a node that erases no key. */
+  public UploadSettings(Duration uploadInterval, long maxBacklogBytes, int objectBytes) {
+    this(uploadInterval, maxBacklogBytes, objectBytes, /* erasureDeadline= */ null);
+  }
+
+  /**
+   * Returns the age at which a changed partition's checkpoint is replaced, so that it can expire.
+   */
+  long getMaxCheckpointAgeMillis() {
+    return erasureDeadline == null
+        ? Long.MAX_VALUE
+        : erasureDeadline.toMillis() / CHECKPOINTS_PER_ERASURE_DEADLINE;
+  }
 
   /** Returns a time within which every partition of a running cluster writes to the archive. */
   public Duration getMaxSilence() {

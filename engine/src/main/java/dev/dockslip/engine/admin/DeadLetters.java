@@ -8,6 +8,7 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.output.EmitStream;
 import dev.dockslip.engine.output.Streams;
@@ -82,8 +83,21 @@ public final class DeadLetters {
         != null;
   }
 
+  /** Deletes a page of the key's letters, and returns whether none is left. */
+  boolean deleteLetters(KeyId keyId, PurgePage page) {
+    PurgePage.Slice slice =
+        page.readRows(Table.DEAD_LETTER.startKey(keyId).toByteArray(), RowWriter.EMPTY_VALUE);
+    slice.rows().forEach(row -> deleteLetter(row.key()));
+    return slice.nextPosition() == null;
+  }
+
   private void deleteLetter(byte[] rowKey) {
     journal.removeBacklog(rowKey);
+    releaseEmits();
+  }
+
+  /** Has the emits of letters that no longer exist deleted, unless a subscription needs them. */
+  void releaseEmits() {
     // The letter's emit may be in the open entry, and only committed emits are trimmed.
     journal.afterCommit(
         () -> streams.onCursorReleased(streams.getOutput(Output.DEAD_LETTERS.name())));

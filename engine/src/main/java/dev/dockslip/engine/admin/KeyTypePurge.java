@@ -148,6 +148,20 @@ public final class KeyTypePurge {
   /** Returns false if the page is full before the key is gone. The key is then still consistent. */
   private boolean deleteKey(KeyId keyId, PurgePage page) {
     KeyRow row = keys.load(keyId);
+    boolean isComplete = deleteInputs(row, page);
+    if (isComplete) {
+      row.isSuspended = false;
+      row.data.clear();
+      row.clearJournal();
+      page.countRow(0);
+      page.countDeleted(1);
+    }
+    keys.save(row);
+    return isComplete;
+  }
+
+  /** Deletes a page of the inbox and the unresolved calls. Returns whether no input is left. */
+  boolean deleteInputs(KeyRow row, PurgePage page) {
     while (row.getInboxSize() > 0 && !page.isFull()) {
       inboxes.removeHead(row, keys.getInboxHead(row), page);
     }
@@ -162,13 +176,7 @@ public final class KeyTypePurge {
     boolean isComplete = row.getInboxSize() == 0 && row.expiredCallCount == 0;
     if (isComplete) {
       deleteOpenInvocation(row, page);
-      row.isSuspended = false;
-      row.data.clear();
-      row.clearJournal();
-      page.countRow(0);
-      page.countDeleted(1);
     }
-    keys.save(row);
     return isComplete;
   }
 

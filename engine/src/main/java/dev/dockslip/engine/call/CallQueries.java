@@ -93,6 +93,11 @@ public final class CallQueries {
         .toList();
   }
 
+  /** Returns the keys of the first few {@link Table#CALL} rows of {@code keyId}. */
+  public List<byte[]> listQueuedCalls(KeyId keyId) {
+    return table.listRowKeys(keyId, MAX_CALL_COUNT);
+  }
+
   public boolean hasQueuedCall(KeyId keyId) {
     return !table.listRowKeys(keyId, 1).isEmpty();
   }

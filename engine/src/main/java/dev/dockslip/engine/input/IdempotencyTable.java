@@ -18,6 +18,7 @@ import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class IdempotencyTable implements InputOutcomes {
 
   /** Precedes the id of a redrive or discard, in place of the producer id. No event has it. */
   private static final String LETTER_COMMAND_PREFIX = "d";
+
+  /** Likewise for the id of an erasure. */
+  private static final String ERASURE_PREFIX = "e";
 
   /** The day in the row keys of events that are accepted and not processed. It is never dropped. */
   private static final long WAITING_DAY = 0;
@@ -72,11 +77,15 @@ public final class IdempotencyTable implements InputOutcomes {
   /** The sender of the event being admitted. */
   private @Nullable Waiter submitter;
 
+  /** False only if no erased key has a row, which spares each lookup a read. */
+  private boolean hasErasedRows;
+
   public IdempotencyTable(LeaderContext context, InboxQuota inboxQuota) {
     this.context = context;
     this.inboxQuota = inboxQuota;
     this.journal = context.journal();
     waiterMemory = context.host().openAccount(MemoryUse.WAITING_SENDERS);
+    updateHasErasedRows();
   }
 
   public static boolean isIdempotent(Trigger.Event event) {
@@ -180,6 +189,82 @@ public final class IdempotencyTable implements InputOutcomes {
         createKey(getToday(), keyId, LETTER_COMMAND_PREFIX + commandId), RowWriter.EMPTY_VALUE);
   }
 
+  /** Returns whether the erasure with {@code commandId} has finished. */
+  public boolean hasErasure(KeyId keyId, long commandId) {
+    return hasErasedRows
+        && findRow(keyId, ERASURE_PREFIX + commandId, /* mayBeWaiting= */ false) != null;
+  }
+
+  public void putErasure(KeyId keyId, long commandId) {
+    initializeFirstDay();
+    hasErasedRows = true;
+    journal.put(
+        createErasedKey(getToday(), keyId, ERASURE_PREFIX + commandId), RowWriter.EMPTY_VALUE);
+  }
+
+  /**
+   * Replaces up to {@code maxCount} of the key's rows by ones without its name, replies and errors,
+   * which still identify duplicates. Returns whether none is left, apart from waiting events.
+   */
+  public boolean eraseRows(KeyId keyId, int maxCount) {
+    long firstDay = journal.getHeader().firstIdempotencyDay;
+    for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
+      byte[] prefix = keyId.writeTo(Table.IDEMPOTENCY_KEY.startKey().writeLong(day)).toByteArray();
+      Map<String, byte[]> rows = new LinkedHashMap<>();
+      journal.scan(
+          prefix,
+          prefix,
+          (rowKey, value) -> {
+            String producerId =
+                new ByteReader(rowKey, prefix.length, rowKey.length - prefix.length).readString();
+            rows.put(
+                producerId, producerId.startsWith(PRODUCER_PREFIX) ? removeDetail(value) : value);
+            return rows.size() < maxCount;
+          });
+      for (Map.Entry<String, byte[]> row : rows.entrySet()) {
+        journal.delete(createKey(day, keyId, row.getKey()));
+        journal.put(createErasedKey(day, keyId, row.getKey()), row.getValue());
+        hasErasedRows = true;
+      }
+      if (!rows.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static byte[] removeDetail(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    ByteWriter writer = new ByteWriter().writeLong(reader.readLong());
+    InputResultRows.copyWithoutDetail(reader, writer);
+    return writer.toByteArray();
+  }
+
+  private void updateHasErasedRows() {
+    hasErasedRows = false;
+    byte[] prefix = Table.ERASED_IDEMPOTENCY_KEY.getPrefix();
+    journal.scan(
+        prefix,
+        prefix,
+        (_, _) -> {
+          hasErasedRows = true;
+          return false;
+        });
+  }
+
+  private static byte[] createErasedKey(long day, KeyId keyId, String producerId) {
+    UUID digest =
+        UUID.nameUUIDFromBytes(
+            keyId.writeTo(new ByteWriter()).writeString(producerId).toByteArray());
+    return Table.ERASED_IDEMPOTENCY_KEY
+        .startKey()
+        .writeLong(day)
+        .writeLong(Placement.hashKey(keyId.getKey()))
+        .writeLong(digest.getMostSignificantBits())
+        .writeLong(digest.getLeastSignificantBits())
+        .toByteArray();
+  }
+
   /** Answers the senders that have waited long enough, and drops the rows of expired days. */
   public void expireEntries(long nowNanos) {
     waiters
@@ -193,8 +278,12 @@ public final class IdempotencyTable implements InputOutcomes {
     while (header.firstIdempotencyDay != 0
         && header.firstIdempotencyDay < getToday() - 1
         && !journal.isEntryFull()) {
-      journal.deletePrefix(
-          Table.IDEMPOTENCY_KEY.startKey().writeLong(header.firstIdempotencyDay++).toByteArray());
+      long day = header.firstIdempotencyDay++;
+      journal.deletePrefix(Table.IDEMPOTENCY_KEY.startKey().writeLong(day).toByteArray());
+      if (hasErasedRows) {
+        journal.deletePrefix(Table.ERASED_IDEMPOTENCY_KEY.startKey().writeLong(day).toByteArray());
+        updateHasErasedRows();
+      }
     }
   }
 
@@ -278,6 +367,9 @@ public final class IdempotencyTable implements InputOutcomes {
     long firstDay = journal.getHeader().firstIdempotencyDay;
     for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
       byte[] value = journal.get(createKey(day, keyId, producerId));
+      if (value == null && hasErasedRows) {
+        value = journal.get(createErasedKey(day, keyId, producerId));
+      }
       if (value != null) {
         return value;
       }

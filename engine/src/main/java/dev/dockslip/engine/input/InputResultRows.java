@@ -134,11 +134,42 @@ public final class InputResultRows {
   }
 
   private static byte[] encodeResult(KeyId keyId, InputResult result) {
-    return new ByteWriter()
-        .writeEnum(result.status())
-        .writeBytes(result.detail())
-        .writeLong(Placement.hashKey(keyId.getKey()))
+    ByteWriter writer =
+        new ByteWriter()
+            .writeEnum(result.status())
+            .writeBytes(result.detail())
+            .writeLong(Placement.hashKey(keyId.getKey()));
+    // Keys of different types can have one name, and so one hash.
+    return (result.detail().length == 0 ? writer : writer.writeInt(keyId.getKeyType().hashCode()))
         .toByteArray();
+  }
+
+  /**
+   * Returns a row without its reply or error, or null if it has none that belongs to {@code keyId}.
+   */
+  public static byte @Nullable [] eraseDetail(byte[] value, KeyId keyId) {
+    ByteReader reader = new ByteReader(value);
+    reader.readByte();
+    reader.skip(reader.readVarintAsInt());
+    if (!reader.hasRemaining()
+        || reader.readLong() != Placement.hashKey(keyId.getKey())
+        || !reader.hasRemaining()
+        || reader.readInt() != keyId.getKeyType().hashCode()) {
+      return null;
+    }
+    ByteWriter writer = new ByteWriter();
+    copyWithoutDetail(new ByteReader(value), writer);
+    return writer.toByteArray();
+  }
+
+  /** Copies a status, a replacement of its detail, and the rest of {@code reader}. */
+  static void copyWithoutDetail(ByteReader reader, ByteWriter writer) {
+    InputResult.Status status = reader.readEnum(STATUSES);
+    reader.skip(reader.readVarintAsInt());
+    writer
+        .writeEnum(status == InputResult.Status.REPLIED ? InputResult.Status.PROCESSED : status)
+        .writeString(status == InputResult.Status.FAILED ? "the key was erased" : "");
+    reader.transferTo(writer, reader.getBuffer().length - reader.getOffset());
   }
 
   private static ByteWriter startKey(String producerId) {

@@ -4,6 +4,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +83,18 @@ public final class BacklogSamples {
   /** Returns the keys that have a sample. */
   public Collection<KeyId> listOwners() {
     return byteCountsByOwner.keySet();
+  }
+
+  /** Removes the name of {@code owner} from its samples, whose rows may have other owners too. */
+  public void eraseOwner(KeyId owner) {
+    if (byteCountsByOwner.containsKey(owner)) {
+      samplesByRowKey.entrySet().stream()
+          .filter(row -> row.getValue().stream().anyMatch(sample -> sample.owner().equals(owner)))
+          .map(row -> row.getKey().array())
+          .sorted(Arrays::compareUnsigned)
+          .toList()
+          .forEach(this::removeSamples);
+    }
   }
 
   void removeSamples(byte[] rowKey) {

@@ -87,7 +87,13 @@ public enum Table {
   /** Key type, attribute, the attribute's value, hash, key: the indexes that list a type's keys. */
   KEY_INDEX(80, Owner.DERIVED),
   /** Key type, name: a broadcast's payload hash, and its next position in {@link #KEY_INDEX}. */
-  BROADCAST(81, Owner.ALL_KEYS);
+  BROADCAST(81, Owner.ALL_KEYS),
+  /** Key, command id: an unfinished erasure. After a split, the parent may keep the key's emits. */
+  ERASURE(82, Owner.ALL_KEYS),
+  /**
+   * Day, the key's hash, a digest of the rest: an {@link #IDEMPOTENCY_KEY} row of an erased key.
+   */
+  ERASED_IDEMPOTENCY_KEY(83, Owner.TIMED_HASH);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {
@@ -95,6 +101,8 @@ public enum Table {
     KEY,
     /** The key that follows a time or a day in the row key. */
     TIMED_KEY,
+    /** The key whose hash follows a day in the row key. */
+    TIMED_HASH,
     /** A key that is derived from the row's value, or from another row. */
     DERIVED,
     /** A producer, which sends to parent and child. Both get the row. */

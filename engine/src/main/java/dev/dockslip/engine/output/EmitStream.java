@@ -361,6 +361,22 @@ public final class EmitStream {
     return blockStart[0];
   }
 
+  /**
+   * Returns the row {@code block} without the contents of a key's emits, or null if it has none.
+   */
+  public static byte @Nullable [] eraseEmits(byte[] block, KeyId keyId) {
+    ByteWriter writer = new ByteWriter(block.length);
+    boolean hasChange = false;
+    for (ByteReader reader = readBlock(block); reader.hasRemaining(); ) {
+      Emit emit = Emit.readFrom(reader);
+      boolean isErased =
+          emit.key().equals(keyId.getKey()) && emit.keyType().equals(keyId.getKeyType());
+      (isErased ? Emit.ERASED : emit).writeTo(writer);
+      hasChange |= isErased;
+    }
+    return hasChange ? writer.writeInt(getEmitCount(block)).toByteArray() : null;
+  }
+
   /** Returns a reader of the emits in the row {@code block}. */
   public static ByteReader readBlock(byte[] block) {
     return new ByteReader(block, 0, block.length - Integer.BYTES);

@@ -4,6 +4,7 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.admin.InboxPurge;
 import dev.dockslip.engine.admin.KeyCommands;
+import dev.dockslip.engine.admin.KeyErasures;
 import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
@@ -98,6 +99,7 @@ public final class PartitionProcessor {
   private final QueuedArrivals arrivals;
   private final Subscriptions subscriptions;
   private final Broadcasts broadcasts;
+  private final KeyErasures erasures;
   private final RequestRouter router;
   private final PartitionQuota partitionQuota;
   private final WorkScheduler scheduler;
@@ -170,6 +172,10 @@ public final class PartitionProcessor {
     subscriptions = new Subscriptions(context, streams);
     broadcasts = new Broadcasts(context, keys, partitionQuota);
     InboxPurge inboxPurge = new InboxPurge(keys, idempotencyKeys, this::getOutcomes);
+    KeyTypePurge keyTypePurge =
+        new KeyTypePurge(context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters);
+    erasures =
+        new KeyErasures(context, keys, runQueue, calls, keyTypePurge, deadLetters, idempotencyKeys);
     router =
         new RequestRouter(
             context,
@@ -181,15 +187,10 @@ public final class PartitionProcessor {
             new KeyCommands(
                 keys, runQueue, recorder, calls.results(), deadLetters, idempotencyKeys),
             calls,
-            new Purges(
-                context,
-                inboxPurge,
-                new KeyTypePurge(
-                    context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters),
-                deadLetters,
-                streams),
+            new Purges(context, inboxPurge, keyTypePurge, deadLetters, streams),
             new KeyScans(context, keys),
             broadcasts,
+            erasures,
             this::getStatus);
     // A round's two bounds have the same cost.
     double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();
@@ -406,6 +407,7 @@ public final class PartitionProcessor {
     addMaintenance(() -> !journal.getHeader().hasBlockedTimerIndex, timers::backfillBlockedTimers);
     KeyIndexBackfill backfill = new KeyIndexBackfill(journal, context.limits().pageRowCount());
     addMaintenance(backfill::hasWork, backfill::indexNextPage);
+    addMaintenance(erasures::hasWork, erasures::runStep);
   }
 
   private void addTimerSource(

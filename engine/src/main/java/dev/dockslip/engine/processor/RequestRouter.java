@@ -2,6 +2,7 @@ package dev.dockslip.engine.processor;
 
 import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.admin.KeyCommands;
+import dev.dockslip.engine.admin.KeyErasures;
 import dev.dockslip.engine.admin.PurgePage;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
@@ -41,6 +42,7 @@ final class RequestRouter {
   private final Purges purges;
   private final KeyScans keyScans;
   private final Broadcasts broadcasts;
+  private final KeyErasures erasures;
   private final KeyReadReserve readReserve;
 
   /** For fetches and listings, which would otherwise use up the reserve of key reads. */
@@ -61,6 +63,7 @@ final class RequestRouter {
       Purges purges,
       KeyScans keyScans,
       Broadcasts broadcasts,
+      KeyErasures erasures,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.streams = streams;
@@ -75,6 +78,7 @@ final class RequestRouter {
     this.purges = purges;
     this.keyScans = keyScans;
     this.broadcasts = broadcasts;
+    this.erasures = erasures;
     readReserve = new KeyReadReserve(context);
     bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
@@ -126,6 +130,7 @@ final class RequestRouter {
                 () -> new RecentKeyScan(list.limit(), context.journal().estimateOpenIndex()));
         case Request.ScanKeys scan -> keyScans.scanKeys(caller, scan);
         case Request.Broadcast broadcast -> broadcasts.broadcastPage(caller, broadcast);
+        case Request.EraseKey erase -> context.respondAfterCommit(caller, erasures.eraseKey(erase));
         case Request.ListFailures list ->
             answerListing(caller, list, () -> queries.listFailures(list));
         case Request.ListFailedInputs list ->
@@ -185,6 +190,8 @@ final class RequestRouter {
 
   private KeyId getKeyId(Request.ToKey request) {
     RequestException.validate(() -> context.checkKey(request.keyType(), request.key()));
-    return new KeyId(request.keyType(), request.key());
+    KeyId keyId = new KeyId(request.keyType(), request.key());
+    erasures.checkNotErasing(keyId);
+    return keyId;
   }
 }

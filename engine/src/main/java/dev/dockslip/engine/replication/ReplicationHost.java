@@ -514,4 +514,9 @@ public final class ReplicationHost {
       host.loop.fail(cause);
     }
   }
+
+  /** Returns whether the node keeps the data of a replica that no longer follows its group. */
+  public boolean hasRetainedCopies() {
+    return !host.retainedCopies.isEmpty();
+  }
 }

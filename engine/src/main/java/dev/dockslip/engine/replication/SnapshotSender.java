@@ -166,7 +166,9 @@ final class SnapshotSender implements PeerConnections.Handler {
 
   private void connect(SnapshotOffer offer, boolean includesJournal) {
     if (isTransferring) {
-      lastJournalIndex = includesJournal ? offer.checkpoint().index() : 0;
+      // Each move would keep the entries of an erased key for another purge.
+      lastJournalIndex =
+          includesJournal && !host.logStore.isPurged() ? offer.checkpoint().index() : 0;
       connection = host.connections.connect(host.getPeerAddress(followerId), this);
       connection.send(PeerMessage.encodeFrame(host.createHello(followerId), offer));
     }

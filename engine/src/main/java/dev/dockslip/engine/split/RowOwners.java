@@ -46,6 +46,10 @@ final class RowOwners {
         fields.skip(Long.BYTES);
         yield readKeyHash(fields);
       }
+      case TIMED_HASH -> {
+        fields.skip(Long.BYTES);
+        yield fields.readLong();
+      }
       case DERIVED ->
           table == Table.KEY_INDEX
               ? KeyIndex.readHash(rowKey)
@@ -59,7 +63,7 @@ final class RowOwners {
   static long findPrefixOwnerHash(byte[] prefix) {
     return switch (requireNonNull(Table.findTable(prefix)).getOwner()) {
       case KEY -> readKeyHash(Table.readFields(prefix));
-      case TIMED_KEY, DERIVED, PRODUCER, ALL_KEYS -> BOTH;
+      case TIMED_KEY, TIMED_HASH, DERIVED, PRODUCER, ALL_KEYS -> BOTH;
       case PARTITION -> PARENT;
     };
   }

@@ -25,6 +25,9 @@ public record Emit(
 
   private static final int IS_MARKED = 2;
 
+  /** Replaces an emit of an erased key, so that the others keep their sequences. */
+  public static final Emit ERASED = new Emit("", "", 0, new byte[0]);
+
   /** Creates an emit of this release. */
   public Emit(
       String keyType,
@@ -38,6 +41,10 @@ public record Emit(
   /** Creates an emit without trace context. */
   public Emit(String keyType, String key, long invocationId, byte[] payload) {
     this(keyType, key, invocationId, payload, null);
+  }
+
+  public boolean isErased() {
+    return keyType.isEmpty();
   }
 
   public void writeTo(ByteWriter writer) {

@@ -50,6 +50,26 @@ final class KeySetFormats {
                   new Response.BroadcastPage(
                       reader.readVarintAsInt(), reader.readBoolean(), reader.readLong())),
           new MessageFormat<>(
+              82,
+              Request.EraseKey.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.keyType())
+                      .writeString(request.key())
+                      .writeLong(request.commandId()),
+              reader ->
+                  new Request.EraseKey(
+                      reader.readVarintAsInt(),
+                      reader.readString(),
+                      reader.readString(),
+                      reader.readLong())),
+          new MessageFormat<>(
+              182,
+              Response.Erasure.class,
+              (response, writer) -> writer.writeBoolean(response.isDone()),
+              reader -> new Response.Erasure(reader.readBoolean())),
+          new MessageFormat<>(
               180,
               Response.ScannedKeys.class,
               (response, writer) ->

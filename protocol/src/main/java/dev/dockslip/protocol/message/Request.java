@@ -367,6 +367,15 @@ public sealed interface Request extends Message {
       implements ToPartition {}
 
   /**
+   * Starts the erasure of a key, or asks whether it has finished. It goes to the key's partition
+   * and to that one's ancestors, which may keep its emits. Answered by {@link Response.Erasure}.
+   *
+   * @param commandId as in {@link ControlKey}. A delayed attempt erases no later key of that name
+   */
+  record EraseKey(int partition, String keyType, String key, long commandId)
+      implements ToPartition {}
+
+  /**
    * An operator's command. Answered by {@link Response.CommandResult}, or by {@code CONFLICT} if
    * the target is gone, which can include a retry of a command that took effect.
    *

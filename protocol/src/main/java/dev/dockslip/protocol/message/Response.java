@@ -244,6 +244,9 @@ public sealed interface Response extends Message {
    */
   record BroadcastPage(int keyCount, boolean isDone, long lastHash) implements Response {}
 
+  /** The state of a {@link Request.EraseKey} in one partition. */
+  record Erasure(boolean isDone) implements Response {}
+
   /**
    * A page of a {@link KeyScan}. Any page may be empty.
    *

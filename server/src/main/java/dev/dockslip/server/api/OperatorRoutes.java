@@ -56,6 +56,8 @@ final class OperatorRoutes {
             .acceptQuery("limit", "min_age_ms")
             .handleRequest(this::listOpenCalls),
         createKeyRoute("pause", Admin::pauseKey),
+        startCommandRoute("erase")
+            .handleRequest(request -> runUnconditionalCommand(request, Admin::eraseKey)),
         startCommandRoute("retry").acceptQuery("force").handleRequest(this::retryKey),
         startCommandRoute("inbox/purge").handleRequest(this::purgeInbox),
         Route.post("/v1/key-types/{type}/purge", Role.ADMIN).handleRequest(this::purgeKeyType),
@@ -163,13 +165,14 @@ final class OperatorRoutes {
 
   private CompletableFuture<ApiResponse> stopCall(ApiRequest request) {
     String callId = request.getParameter("call_id");
-    return runCallCommand(request, (admin, keyType, key) -> admin.stopCall(keyType, key, callId));
+    return runUnconditionalCommand(
+        request, (admin, keyType, key) -> admin.stopCall(keyType, key, callId));
   }
 
   private CompletableFuture<ApiResponse> resolveCall(ApiRequest request, byte[] body) {
     String callId = request.getParameter("call_id");
     int refusalStatus = (int) request.getNumber("refusal_status", 100, 599, 0);
-    return runCallCommand(
+    return runUnconditionalCommand(
         request,
         (admin, keyType, key) ->
             refusalStatus == 0
@@ -177,8 +180,9 @@ final class OperatorRoutes {
                 : admin.resolveCallAsRefused(keyType, key, callId, refusalStatus, body));
   }
 
-  /** A call is stopped and resolved only once, so these commands need no precondition. */
-  private CompletableFuture<ApiResponse> runCallCommand(ApiRequest request, KeyCommand command) {
+  /** A call is stopped and resolved only once, and a repeated erasure undoes no command. */
+  private CompletableFuture<ApiResponse> runUnconditionalCommand(
+      ApiRequest request, KeyCommand command) {
     return ApiContext.confirmCommand(
         command.run(
             context.getClient().getAdmin(),

@@ -234,7 +234,7 @@ final class SubscriptionRequest {
             batches -> {
               long remainingBytes = freeBytes;
               for (EmitBatch<byte[]> batch : batches) {
-                if (remainingBytes > 0 && !batch.emits().isEmpty()) {
+                if (remainingBytes > 0 && batch.advancesCursor()) {
                   page.add(batch);
                   remainingBytes -= estimateBytes(batch);
                 }
@@ -280,7 +280,7 @@ final class SubscriptionRequest {
                         (batch, failure) ->
                             failure != null
                                 ? first.completeExceptionally(failure)
-                                : (!batch.emits().isEmpty() || hasMissedSplit())
+                                : (batch.advancesCursor() || hasMissedSplit())
                                     && first.complete(List.of(batch))))
             .toList();
     var _ = ApiContext.collectResults(attempts).thenRun(() -> first.complete(List.of()));

@@ -41,9 +41,12 @@ final class BackupCommands {
 
     @Mixin OutputFormat output = new OutputFormat();
 
+    @Nullable Duration erasureDeadline;
+
     @Override
     public Integer call() throws IOException {
       ServerConfiguration configuration = ServerConfiguration.load(configurationFile);
+      erasureDeadline = configuration.nodeSettings().erasureDeadline();
       ArchiveSettings settings = configuration.archive();
       if (settings == null) {
         throw new ConfigurationException("setting archive.uri is missing in " + configurationFile);
@@ -89,7 +92,11 @@ final class BackupCommands {
     int runCommand(Archive archive, Executor partitionExecutor, Executor readExecutor)
         throws IOException {
       ArchiveVerifier.Report report =
-          ArchiveVerifier.verifyArchive(archive, partitionExecutor, readExecutor);
+          ArchiveVerifier.verifyArchive(
+              archive,
+              erasureDeadline == null ? Instant.MIN : Instant.now().minus(erasureDeadline),
+              partitionExecutor,
+              readExecutor);
       List<String> lines = new ArrayList<>(report.problems());
       lines.add(
           "Objects read: %d. Problems: %d."

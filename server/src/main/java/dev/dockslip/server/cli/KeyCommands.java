@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
       KeyCommands.Skip.class,
       KeyCommands.PurgeInbox.class,
       KeyCommands.PurgeType.class,
+      KeyCommands.Erase.class,
       KeyCommands.StopCall.class,
       KeyCommands.ResolveCall.class
     })
@@ -140,6 +141,19 @@ final class KeyCommands {
     @Override
     void execute(DockslipClient client) {
       awaitDeletion(client.getAdmin().purgeKeyType(keyType), "keys of type " + keyType);
+    }
+  }
+
+  @Command(
+      name = "erase",
+      description =
+          "Erase a key's state, journal, inputs, calls, dead letters, replies and kept emits, for good.")
+  static final class Erase extends SingleKeyCommand {
+    @Override
+    void execute(DockslipClient client) {
+      awaitCommand(
+          client.getAdmin().eraseKey(keyType, key),
+          "Erased " + describeKey() + "; the nodes remove its bytes within erasure.deadline");
     }
   }
 

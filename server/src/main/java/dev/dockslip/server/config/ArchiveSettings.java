@@ -64,12 +64,13 @@ public record ArchiveSettings(
     all.put("archive.uri", uri);
     SettingsReader reader =
         new SettingsReader(new PropertiesFile(all, new TreeMap<>()), System.getenv());
-    return requireNonNull(parseSettings(reader, Path.of("")))
+    return requireNonNull(parseSettings(reader, Path.of(""), /* erasureDeadline= */ null))
         .withLocation(parseLocation(uri, Path.of("")));
   }
 
   /** Returns null without {@code archive.uri}. */
-  static @Nullable ArchiveSettings parseSettings(SettingsReader reader, Path baseDirectory) {
+  static @Nullable ArchiveSettings parseSettings(
+      SettingsReader reader, Path baseDirectory, @Nullable Duration erasureDeadline) {
     List<String> names = reader.findNames("archive.");
     Optional<String> location =
         reader.readOptional("archive.uri", text -> parseLocation(text, baseDirectory));
@@ -90,7 +91,8 @@ public record ArchiveSettings(
             reader.readDuration(
                 "archive.upload-interval", Duration.ofMillis(50), defaults.uploadInterval()),
             reader.readBytes("archive.max-backlog", MIN_BACKLOG_BYTES, defaults.maxBacklogBytes()),
-            defaults.objectBytes()));
+            defaults.objectBytes(),
+            erasureDeadline));
   }
 
   /** Returns these settings with another {@link #location}. */

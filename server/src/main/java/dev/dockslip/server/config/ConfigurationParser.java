@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The names, defaults and ranges of all settings. */
 final class ConfigurationParser {
@@ -56,6 +57,7 @@ final class ConfigurationParser {
       throw new ConfigurationException(
           "setting node.id = %d: member.%d.peer-address is missing".formatted(nodeId, nodeId));
     }
+    Duration erasureDeadline = parseErasureDeadline();
     ServerConfiguration configuration =
         new ServerConfiguration(
             nodeId,
@@ -76,12 +78,13 @@ final class ConfigurationParser {
                     .orElse(List.of()),
                 reader.readOptional("application.provider", Function.identity()).orElse(null),
                 reader.readPrefixed("application.property.")),
-            parseNodeSettings(),
+            parseNodeSettings().withErasureDeadline(erasureDeadline),
             parseLogSettings(),
             new StateStoreSettings(
                 reader.readBytes("state.cache-size", MEBIBYTE, memoryDefaults.getBlockCacheBytes()),
-                reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes())),
-            ArchiveSettings.parseSettings(reader, baseDirectory),
+                reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes()),
+                /* isPurged= */ erasureDeadline != null),
+            ArchiveSettings.parseSettings(reader, baseDirectory, erasureDeadline),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             parseWorkerThreadCount());
     reader.checkAllRead();
@@ -196,6 +199,15 @@ final class ConfigurationParser {
         reader.readDuration("timers.grace-period", Duration.ZERO, defaults.timerGracePeriod()),
         reader.readDuration("handlers.timeout", Duration.ofMillis(1), defaults.handlerTimeout()),
         defaults.limits());
+  }
+
+  /**
+   * Off by default, because purges rewrite the rows and shorten journals; see journal/erasure.md.
+   */
+  private @Nullable Duration parseErasureDeadline() {
+    Duration deadline =
+        reader.readDuration("erasure.deadline", Duration.ofSeconds(1), Duration.ZERO);
+    return deadline.isZero() ? null : deadline;
   }
 
   private WriteAheadLog.Settings parseLogSettings() {

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -95,6 +96,19 @@ public final class NodeMetrics implements AutoCloseable {
         "The size of that index at which it moves to the disk",
         Tags.empty(),
         () -> maxBytes);
+  }
+
+  public void addPurge(DoubleSupplier lagSeconds, Duration deadline) {
+    addGauge(
+        "erasure.lag.seconds",
+        "The age of the oldest deleted data that the node may still store",
+        Tags.empty(),
+        lagSeconds::getAsDouble);
+    addGauge(
+        "erasure.deadline.seconds",
+        "The setting erasure.deadline, or 0",
+        Tags.empty(),
+        deadline::toSeconds);
   }
 
   public void recordLogSync(long nanos) {

@@ -65,6 +65,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.DiscardEmits.class, Role.ADMIN),
           entry(Request.PurgeKeyType.class, Role.ADMIN),
           entry(Request.Broadcast.class, Role.ADMIN),
+          entry(Request.EraseKey.class, Role.ADMIN),
           entry(Request.StopCall.class, Role.ADMIN),
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.Recover.class, Role.ADMIN),

@@ -58,6 +58,7 @@ class ArchiveSettingsTest {
   }
 
   private static ArchiveSettings parseSettings(Map<String, String> settings) {
-    return ArchiveSettings.parseSettings(new SettingsReader(settings), BASE_DIRECTORY);
+    return ArchiveSettings.parseSettings(
+        new SettingsReader(settings), BASE_DIRECTORY, /* erasureDeadline= */ null);
   }
 }

@@ -43,6 +43,11 @@ public interface LogStore extends AutoCloseable {
   /** Records that the caller has written whatever the condition required. */
   void markIntact();
 
+  /** Returns whether old entries are removed by a deadline, so that none may be copied. */
+  default boolean isPurged() {
+    return false;
+  }
+
   /** Sets the listener, before the first write. */
   void setListener(Listener listener);
 

@@ -34,6 +34,14 @@ final class SegmentChain {
   private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
   private long nextFileNumber;
   private boolean isPreparingFile;
+  private boolean reusesFiles = true;
+
+  /** The segments that have been removed, and whose files have not been recycled or deleted. */
+  private int removedFileCount;
+
+  /** A head that starts before this address is replaced as soon as possible. */
+  private long minHeadAddress;
+
   private Segment head;
 
   SegmentChain(Disk disk, IoScheduler scheduler, int segmentBytes, List<Segment> segments) {
@@ -71,7 +79,9 @@ final class SegmentChain {
   /** Starts a new head if the current one has no room for {@code batchBytes}; returns whether. */
   boolean rollIfFull(int batchBytes) {
     long usedBytes = head.getUsedBytes();
-    if (usedBytes == 0 || usedBytes + batchBytes <= getHeadCapacity() || spareFiles.isEmpty()) {
+    boolean hasRoom =
+        usedBytes + batchBytes <= getHeadCapacity() && head.startAddress >= minHeadAddress;
+    if (usedBytes == 0 || hasRoom || spareFiles.isEmpty()) {
       return false;
     }
     writeSummary(head);
@@ -105,11 +115,34 @@ final class SegmentChain {
   /** Leaves {@code segment} out of later manifests. */
   void removeSegment(Segment segment) {
     segmentsByAddress.remove(segment.startAddress);
+    removedFileCount++;
+  }
+
+  /** Deletes files instead of recycling them, since a recycled one keeps bytes beyond its end. */
+  void stopReusingFiles() {
+    reusesFiles = false;
+    spareFiles.forEach(this::deleteFile);
+    spareFiles.clear();
+  }
+
+  boolean reusesFiles() {
+    return reusesFiles;
+  }
+
+  boolean hasRemovedFiles() {
+    return removedFileCount > 0;
+  }
+
+  /** Lets a later batch start a new head, unless the head starts at {@code address} or later. */
+  void requestHeadFrom(long address) {
+    minHeadAddress = address;
+    prepareSpareIfNeeded();
   }
 
   /** Drops one reference to {@code segment}. After the last, its file is recycled. */
   void releaseReference(Segment segment) {
     if (--segment.referenceCount == 0) {
+      removedFileCount--;
       long writtenBytes = Math.max(segment.file.writtenBytes(), segment.getUsedBytes());
       recycleFile(new SegmentFile(segment.file.number(), segment.file.handle(), writtenBytes));
     }
@@ -120,21 +153,29 @@ final class SegmentChain {
     nextFileNumber = Math.max(nextFileNumber, file.number() + 1);
     boolean hasNominalSize =
         file.writtenBytes() >= segmentBytes && file.writtenBytes() <= segmentBytes * 3L / 2;
-    if (hasNominalSize && spareFiles.size() < MAX_SPARE_FILES) {
+    if (reusesFiles && hasNominalSize && spareFiles.size() < MAX_SPARE_FILES) {
       spareFiles.add(file);
-      return;
+    } else {
+      deleteFile(file);
     }
+  }
+
+  private void deleteFile(SegmentFile file) {
+    removedFileCount++;
     scheduler.runInBackground(
         () -> {
           file.handle().close();
           SegmentSummary.deleteFile(disk, file);
           disk.deleteFile(file.getName());
+          scheduler.runOnEventLoop(() -> removedFileCount--);
         });
   }
 
   /** Starts to prepare a spare file if there is none and a quarter of the head is used. */
   void prepareSpareIfNeeded() {
-    if (isPreparingFile || !spareFiles.isEmpty() || head.getUsedBytes() < getHeadCapacity() / 4) {
+    boolean isNeeded =
+        head.getUsedBytes() >= getHeadCapacity() / 4 || head.startAddress < minHeadAddress;
+    if (isPreparingFile || !spareFiles.isEmpty() || !isNeeded) {
       return;
     }
     isPreparingFile = true;
@@ -160,7 +201,12 @@ final class SegmentChain {
     scheduler.runOnEventLoop(
         () -> {
           isPreparingFile = false;
-          recycleFile(new SegmentFile(file.number(), file.handle(), segmentBytes));
+          SegmentFile filled = new SegmentFile(file.number(), file.handle(), segmentBytes);
+          if (reusesFiles) {
+            recycleFile(filled);
+          } else {
+            spareFiles.add(filled);
+          }
         });
   }
 }

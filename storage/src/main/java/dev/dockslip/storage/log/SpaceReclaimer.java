@@ -45,6 +45,9 @@ final class SpaceReclaimer {
   /** Likewise for the second request, which an expired segment causes. */
   private long repeatedAddress;
 
+  /** The complete segments that start before this address expire, whatever the retention. */
+  private long purgeAddress;
+
   private long retentionBytes;
 
   /** The start address of the head when {@link #retentionBytes} was computed. */
@@ -86,10 +89,26 @@ final class SpaceReclaimer {
 
   /** Schedules a step if a segment has expired. It runs as its own task on the event loop. */
   void scheduleStep() {
-    if (!isBusy && listener != null && isOlderThan(segments.getOldest(), retentionBytes)) {
+    if (!isBusy && listener != null && isExpired(segments.getOldest())) {
       isBusy = true;
       scheduler.runOnEventLoop(this::runStep);
     }
+  }
+
+  /**
+   * Expires the segments before {@code address}, and asks for the checkpoints that release them.
+   */
+  void purgeBefore(long address) {
+    purgeAddress = Math.max(purgeAddress, address);
+    segments.getSegments().stream()
+        .filter(segment -> segment.startAddress < address)
+        .toList()
+        .forEach(this::requestCheckpoints);
+    scheduleStep();
+  }
+
+  private boolean isExpired(Segment segment) {
+    return isOlderThan(segment, segment.startAddress < purgeAddress ? 0 : retentionBytes);
   }
 
   private void finishStep() {
@@ -124,15 +143,13 @@ final class SpaceReclaimer {
   }
 
   private void runStep() {
-    List<Segment> expired =
-        segments.getSegments().stream()
-            .takeWhile(segment -> isOlderThan(segment, retentionBytes))
-            .toList();
+    List<Segment> expired = segments.getSegments().stream().takeWhile(this::isExpired).toList();
     List<Segment> released = expired.stream().takeWhile(this::isReleased).toList();
     boolean isMostlyGarbage = segments.getUsedBytes() > 2 * contents.getLiveBytes();
-    if (!released.isEmpty() && (isMostlyGarbage || hasReleasedEntries(released))) {
+    boolean isPurged = expired.getFirst().startAddress < purgeAddress;
+    if (!released.isEmpty() && (isMostlyGarbage || isPurged || hasReleasedEntries(released))) {
       retireSegments(released);
-    } else if (isMostlyGarbage) {
+    } else if (isMostlyGarbage && isOlderThan(expired.getFirst(), retentionBytes)) {
       relocateEntries(expired);
     } else {
       isBusy = false;

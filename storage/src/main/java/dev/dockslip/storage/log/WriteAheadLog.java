@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ public final class WriteAheadLog implements LogStore {
 
   /** Keeps block padding well below half of the log, so that copying entries forward ends. */
   private static final int MIN_SEGMENT_BLOCKS = 32;
+
+  private static final String PURGE_METADATA_NAME = "log/purge";
 
   /**
    * The sizes of a log. They may change between restarts.
@@ -222,6 +225,36 @@ public final class WriteAheadLog implements LogStore {
   @Override
   public long getUnsyncedBytes() {
     return writer.getUnsyncedBytes();
+  }
+
+  /** Prepares for {@link #purgeUpTo}. Each segment's file is then written twice. */
+  public void enablePurges() {
+    segments.stopReusingFiles();
+  }
+
+  @Override
+  public boolean isPurged() {
+    return !segments.reusesFiles();
+  }
+
+  public LogMark createMark() {
+    return LogMark.create(segments, contents);
+  }
+
+  /**
+   * Works toward the deletion of all files with anything of {@code mark}, and returns whether none
+   * is left. Every partition has then released the entries of the mark. Call it until then.
+   */
+  public boolean purgeUpTo(LogMark mark) {
+    long address = mark.findEndAddress(segments);
+    if (segments.getHead().startAddress < address) {
+      // Only a batch starts a new head.
+      segments.requestHeadFrom(address);
+      putMetadata(PURGE_METADATA_NAME, new byte[0]);
+      flush();
+    }
+    reclaimer.purgeBefore(address);
+    return segments.getOldest().startAddress >= address && !segments.hasRemovedFiles();
   }
 
   /** Returns the length of the log on disk, without spare files and unwritten blocks. */

@@ -262,6 +262,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  String readManifestName() {
+    return call("read the manifest's name", _ -> requireNonNull(manifestMirror).readCurrentName());
+  }
+
   /** Returns whether {@link #close} was called, so that long operations should end early. */
   boolean isClosing() {
     return isClosing;

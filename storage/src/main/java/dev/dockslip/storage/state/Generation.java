@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -242,6 +243,56 @@ final class Generation {
         });
   }
 
+  /**
+   * Rewrites the files that have deleted or overwritten rows, and returns whether none is left. It
+   * commits one segment at a time, so that the partition's checkpoints continue.
+   */
+  boolean purgeDeletedRows() {
+    for (long segmentNumber : listSegmentsWithDeadRows()) {
+      if (database.isClosing() || !purgeSegment(segmentNumber)) {
+        return false;
+      }
+      LockSupport.parkNanos(COMPACTION_POLL_INTERVAL.toNanos());
+    }
+    return database.call(
+        "purge a partition",
+        db -> {
+          try (CompactRangeOptions options = new CompactRangeOptions()) {
+            options.setBottommostLevelCompaction(
+                CompactRangeOptions.BottommostLevelCompaction.kForce);
+            // An open snapshot makes the compaction keep its rows.
+            boolean hadSnapshot = hasOpenSnapshot();
+            boolean isComplete =
+                runCompaction(() -> db.compactRange(columnFamily, null, null, options));
+            deleteObsoleteFiles(db);
+            return isComplete && !hadSnapshot && !hasOpenSnapshot();
+          }
+        });
+  }
+
+  /** Commits no change, which adds a record to RocksDB's manifest. Returns false if it is empty. */
+  synchronized boolean repeatCheckpoint() {
+    boolean hasCheckpoint = checkpoint.index() > 0;
+    if (hasCheckpoint) {
+      writeCheckpoint(checkpoint, RowChanges.createEmpty(database.keyHasher));
+    }
+    return hasCheckpoint;
+  }
+
+  private boolean hasOpenSnapshot() {
+    return openSnapshotCount.get() > 0;
+  }
+
+  private synchronized List<Long> listSegmentsWithDeadRows() {
+    return pointRows.listSegmentsWithDeadRows();
+  }
+
+  private synchronized boolean purgeSegment(long segmentNumber) {
+    pointRows.purgeSegment(segmentNumber);
+    repeatCheckpoint();
+    return !listSegmentsWithDeadRows().contains(segmentNumber);
+  }
+
   void compactTombstonesIfNeeded() {
     if (!isCompactionSuspended && hasUncountedTombstones.getAndSet(false)) {
       database.runCleanup(
@@ -295,14 +346,25 @@ final class Generation {
   }
 
   private void compactRows(RocksDB db) throws RocksDBException {
+    runCompaction(() -> db.compactRange(columnFamily));
+  }
+
+  private interface Compaction {
+    void run() throws RocksDBException;
+  }
+
+  /** Returns false if the compaction was aborted. */
+  private boolean runCompaction(Compaction compaction) throws RocksDBException {
     try {
-      db.compactRange(columnFamily);
+      compaction.run();
+      return true;
     } catch (RocksDBException e) {
       // The CompactionGuard or the closing of the store has aborted it.
       if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
         throw e;
       }
       recordDeletions();
+      return false;
     }
   }
 

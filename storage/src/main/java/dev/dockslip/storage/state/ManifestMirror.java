@@ -180,7 +180,7 @@ final class ManifestMirror {
   }
 
   /** Returns the name in the CURRENT file, or an empty one if that is missing or damaged. */
-  private String readCurrentName() throws IOException {
+  String readCurrentName() throws IOException {
     String name =
         Files.exists(directory.currentFile)
             ? Files.readString(directory.currentFile, ISO_8859_1)

@@ -32,6 +32,9 @@ final class PointRowStore {
   private final CollectionBudget collectionBudget;
   private final RowIndex index;
 
+  /** The number of a segment that is collected however few of its rows are dead, or -1. */
+  private long purgedSegmentNumber = -1;
+
   private volatile CollectionState collectionState = CollectionState.IDLE;
 
   /** The numbers of the files that the latest {@link #writeChanges} has created. */
@@ -119,6 +122,19 @@ final class PointRowStore {
     }
   }
 
+  /** Returns the numbers of the segments that have a dead row. Only the writer may call it. */
+  List<Long> listSegmentsWithDeadRows() {
+    return index.listSegments().stream()
+        .filter(usage -> usage.liveRows.cardinality() < usage.segment.getRowCount())
+        .map(usage -> usage.segment.number)
+        .toList();
+  }
+
+  /** Makes {@link #writeChanges} collect the segment with {@code number}, if the disk has space. */
+  void purgeSegment(long number) {
+    purgedSegmentNumber = number;
+  }
+
   CollectionState getCollectionState() {
     return collectionState;
   }
@@ -156,6 +172,11 @@ final class PointRowStore {
 
   private void collectSegments(Appender appender) {
     List<SegmentUsage> candidates = SegmentUsage.selectForCollection(index.listSegments());
+    for (SegmentUsage usage : index.listSegments()) {
+      if (usage.segment.number == purgedSegmentNumber && !candidates.contains(usage)) {
+        candidates.add(usage);
+      }
+    }
     List<SegmentUsage> nonEmpty = listNonEmptySegments(candidates);
     boolean freesSpace = nonEmpty.size() < candidates.size();
     boolean hasRetainedSegment = nonEmpty.stream().anyMatch(usage -> usage.segment.isRetained());

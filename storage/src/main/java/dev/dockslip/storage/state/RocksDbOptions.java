@@ -8,6 +8,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -38,6 +39,7 @@ final class RocksDbOptions implements AutoCloseable {
 
   private static final long MAX_INFO_LOG_BYTES = 8L << 20;
   private static final int MAX_INFO_LOG_COUNT = 4;
+  private static final long MIN_PURGED_MANIFEST_BYTES = 4L << 10;
 
   final DBOptions database;
   final ColumnFamilyOptions columnFamily;
@@ -73,6 +75,14 @@ final class RocksDbOptions implements AutoCloseable {
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
             .setKeepLogFileNum(MAX_INFO_LOG_COUNT);
+    if (settings.isPurged()) {
+      // Both name the first and last keys of table files. The manifest is now replaced whenever it
+      // has
+      // grown to a few times the size of its live records.
+      database
+          .setMaxManifestFileSize(MIN_PURGED_MANIFEST_BYTES)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+    }
     // An open file holds its index and filter, about 1% of its rows' size, outside the cache.
     // Paging them through the cache made a read half as expensive again.
     BlockBasedTableConfig tableFormat =

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +77,40 @@ public final class RocksDbStateStore implements StateStore {
     Generation deleted = currentGenerations.remove(partition);
     if (deleted != null) {
       deleted.release();
+    }
+  }
+
+  /**
+   * Removes the bytes of all rows that a checkpoint has deleted or overwritten so far. It rewrites
+   * most of the store. Returns false if some may remain, for lack of disk space or in an open
+   * snapshot.
+   */
+  public boolean purgeDeletedRows() {
+    for (Generation generation : List.copyOf(currentGenerations.values())) {
+      if (!testGeneration(generation, Generation::purgeDeletedRows)) {
+        return false;
+      }
+    }
+    // RocksDB's Java API cannot replace the manifest, other than by letting it grow.
+    String manifestName = database.readManifestName();
+    for (boolean hasGrown = true;
+        hasGrown && !database.isClosing() && manifestName.equals(database.readManifestName()); ) {
+      hasGrown =
+          currentGenerations.values().stream()
+              .anyMatch(generation -> testGeneration(generation, Generation::repeatCheckpoint));
+    }
+    database.run("mirror the manifest", _ -> database.updateManifestMirror());
+    return currentGenerations.isEmpty() || !manifestName.equals(database.readManifestName());
+  }
+
+  private static boolean testGeneration(Generation generation, Predicate<Generation> action) {
+    if (!generation.tryRetain()) {
+      return false;
+    }
+    try {
+      return action.test(generation);
+    } finally {
+      generation.release();
     }
   }
 

@@ -5,8 +5,9 @@ package dev.dockslip.storage.state;
  *
  * @param blockCacheBytes the bound on cached data blocks, outside the heap
  * @param rowIndexBytes the heap for the index of the newest point rows; the rest is on disk
+ * @param isPurged whether {@link RocksDbStateStore#purgeDeletedRows} is used
  */
-public record StateStoreSettings(long blockCacheBytes, long rowIndexBytes) {
+public record StateStoreSettings(long blockCacheBytes, long rowIndexBytes, boolean isPurged) {
   private static final long MIN_BLOCK_CACHE_BYTES = 1L << 20;
 
   /** A block cache and a row index of 256 MiB each. */
@@ -18,5 +19,10 @@ public record StateStoreSettings(long blockCacheBytes, long rowIndexBytes) {
           "blockCacheBytes must be at least %d, but is %d"
               .formatted(MIN_BLOCK_CACHE_BYTES, blockCacheBytes));
     }
+  }
+
+  /** Creates the settings of a store that is not purged. */
+  public StateStoreSettings(long blockCacheBytes, long rowIndexBytes) {
+    this(blockCacheBytes, rowIndexBytes, /* isPurged= */ false);
   }
 }
