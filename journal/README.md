@@ -111,6 +111,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Listing, exporting and broadcasting](key-listing.md)
 - [Search attributes](search-attributes.md)
 - [Erasure](erasure.md)
+- [Expiry of idle keys](idle-expiry.md)
 
 ## Speed
 

@@ -1,10 +1,12 @@
 package dev.dockslip.api;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -36,12 +38,24 @@ public record Application(
       KeyType<E> keyType,
       KeyedHandler<E> handler,
       FailurePolicy failurePolicy,
-      Map<String, Attribute<?>> attributes) {
+      Map<String, Attribute<?>> attributes,
+      Optional<Duration> idleTimeout) {
+    private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration MAX_IDLE_TIMEOUT = Duration.ofDays(36_500);
 
-    /** Creates a binding without attributes. */
+    public KeyTypeBinding {
+      Duration timeout = idleTimeout.orElse(MIN_IDLE_TIMEOUT);
+      if (timeout.compareTo(MIN_IDLE_TIMEOUT) < 0 || timeout.compareTo(MAX_IDLE_TIMEOUT) > 0) {
+        throw new IllegalArgumentException(
+            "the idle timeout of key type '%s' is %s; expected 1 second to 100 years"
+                .formatted(keyType.name(), timeout));
+      }
+    }
+
+    /** Creates a binding without attributes, whose keys never expire. */
     public KeyTypeBinding(
         KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {
-      this(keyType, handler, failurePolicy, Map.of());
+      this(keyType, handler, failurePolicy, Map.of(), Optional.empty());
     }
   }
 
@@ -105,7 +119,11 @@ public record Application(
           "key type",
           keyType.name(),
           new KeyTypeBinding<>(
-              keyType, handler, handler.getFailurePolicy(), copyOrdered(attributes)));
+              keyType,
+              handler,
+              handler.getFailurePolicy(),
+              copyOrdered(attributes),
+              handler.getIdleTimeout()));
     }
 
     /**

@@ -1,6 +1,8 @@
 package dev.dockslip.api;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The code of one key type. Each run of a method is an <em>invocation</em>, and all that it does
@@ -52,5 +54,14 @@ public interface KeyedHandler<E> {
    */
   default List<Attribute<?>> getAttributes() {
     return List.of();
+  }
+
+  /**
+   * Returns the time without an invocation after which a key is deleted, as by {@link
+   * Context#deleteKey}, unless it has a timer, an open call or a waiting input. It is at least a
+   * second, and is read once, at the start. By default, keys never expire.
+   */
+  default Optional<Duration> getIdleTimeout() {
+    return Optional.empty();
   }
 }

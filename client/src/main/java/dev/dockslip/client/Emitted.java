@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One committed emit. Within an output, {@code partition} and {@code sequence} identify it, and are
  * the same in every delivery.
  *
- * @param sequence counts the partition's emits to the output from 1. Only an erased key leaves gaps
+ * @param sequence counts the partition's emits to the output from 1. Only an erased key, or a dead
+ *     letter that was deleted while its output had no subscription, leaves gaps
  * @param traceContext that of the input that led to the emit, or null
  */
 public record Emitted<T>(

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeadLetters {
   private final Journal journal;
   private final Streams streams;
+  private long releaseCount;
 
   public DeadLetters(Journal journal, Streams streams) {
     this.journal = journal;
@@ -98,9 +99,15 @@ public final class DeadLetters {
 
   /** Has the emits of letters that no longer exist deleted, unless a subscription needs them. */
   void releaseEmits() {
+    releaseCount++;
     // The letter's emit may be in the open entry, and only committed emits are trimmed.
     journal.afterCommit(
         () -> streams.onCursorReleased(streams.getOutput(Output.DEAD_LETTERS.name())));
+  }
+
+  /** Returns a number that changes with each {@link #releaseEmits}. */
+  long getReleaseCount() {
+    return releaseCount;
   }
 
   private byte[] getRow(KeyId keyId, long invocationId) {

@@ -194,7 +194,11 @@ public final class KeyErasures {
               row ->
                   Streams.isOutbox(Table.readFields(row.key()).readString())
                       ? null
-                      : EmitStream.eraseEmits(row.value(), keyId));
+                      : EmitStream.eraseEmits(
+                          row.value(),
+                          emit ->
+                              emit.key().equals(keyId.getKey())
+                                  && emit.keyType().equals(keyId.getKeyType())));
     };
   }
 
@@ -213,17 +217,7 @@ public final class KeyErasures {
   /** Visits a page of {@code table}, and returns whether it was the last. */
   private boolean rewriteRows(
       Table table, PurgePage page, Function<PurgePage.Row, byte @Nullable []> replacer) {
-    PurgePage.Slice slice = page.readRows(table, position);
-    for (PurgePage.Row row : slice.rows()) {
-      byte[] value = replacer.apply(row);
-      if (value != null) {
-        if (table.isBacklog()) {
-          journal.countBacklog(row.key(), (long) value.length - row.value().length);
-        }
-        journal.put(row.key(), value);
-      }
-    }
-    byte[] nextPosition = slice.nextPosition();
+    byte[] nextPosition = page.rewriteRows(table.getPrefix(), position, replacer);
     position = nextPosition == null ? RowWriter.EMPTY_VALUE : nextPosition;
     return nextPosition == null;
   }

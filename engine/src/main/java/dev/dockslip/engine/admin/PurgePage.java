@@ -1,5 +1,7 @@
 package dev.dockslip.engine.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
@@ -11,6 +13,7 @@ import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and bounds the work of one {@link Request.Purge}. */
@@ -60,6 +63,24 @@ public final class PurgePage {
           return rows.add(new Row(key, value));
         });
     return new Slice(rows, nextPositions.isEmpty() ? null : nextPositions.getFirst());
+  }
+
+  /**
+   * Replaces the values for which {@code replacer} has one, and returns the next position or null.
+   */
+  byte @Nullable [] rewriteRows(
+      byte[] prefix, byte[] position, Function<Row, byte @Nullable []> replacer) {
+    Slice slice = readRows(prefix, position);
+    for (Row row : slice.rows()) {
+      byte[] value = replacer.apply(row);
+      if (value != null) {
+        if (requireNonNull(Table.findTable(prefix)).isBacklog()) {
+          journal.countBacklog(row.key(), (long) value.length - row.value().length);
+        }
+        journal.put(row.key(), value);
+      }
+    }
+    return slice.nextPosition();
   }
 
   /** Tells the client to wait before it asks for the next page. */

@@ -237,6 +237,8 @@ public final class InvocationContext implements Context {
     switch (invocation.trigger()) {
       case Trigger.Event event ->
           handler.onEvent(this, decodeEvent(binding.keyType(), event.payload()));
+      case Trigger.Timer timer when timer.name().equals(IdleExpiry.TIMER_NAME) ->
+          data.removeTimer(timer.name());
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());

@@ -57,6 +57,7 @@ public final class InvocationRecorder {
   private final CallQueues calls;
   private final DeadLetters deadLetters;
   private final RecentRecordIndex recentRecords;
+  private final IdleExpiry idleExpiry;
   private final InvocationCounter counter;
   private final CallIdGuard callIdGuard;
   private final UnboundedWaitWarnings waitWarnings = new UnboundedWaitWarnings();
@@ -73,7 +74,8 @@ public final class InvocationRecorder {
       MessageSender messageSender,
       CallQueues calls,
       DeadLetters deadLetters,
-      RecentRecordIndex recentRecords) {
+      RecentRecordIndex recentRecords,
+      IdleExpiry idleExpiry) {
     this.context = context;
     this.journal = context.journal();
     this.keys = keys;
@@ -86,6 +88,7 @@ public final class InvocationRecorder {
     this.calls = calls;
     this.deadLetters = deadLetters;
     this.recentRecords = recentRecords;
+    this.idleExpiry = idleExpiry;
     counter = new InvocationCounter(context);
     callIdGuard = new CallIdGuard(journal);
   }
@@ -387,6 +390,7 @@ public final class InvocationRecorder {
               new InputResult(event.position(), status, detail),
               /* wasAccepted= */ source != Execution.Source.BATCH);
     }
+    idleExpiry.updateKey(row, invocation.trigger());
     keys.save(row);
     journal.endRecord();
     counter.countRecord(invocation.trigger());

@@ -66,6 +66,7 @@ public final class KeyDataDifference {
     }
     compareValues(previous, current);
     compareInlineTimers(previous, current, invocation);
+    timerChanges.remove(IdleExpiry.TIMER_NAME);
   }
 
   public List<StateChange> getStateChanges() {

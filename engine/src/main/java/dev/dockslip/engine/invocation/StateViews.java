@@ -202,6 +202,9 @@ final class StateViews {
     private void checkName(String name) {
       guard.checkActive();
       Limits.checkKey("timer name", name);
+      if (name.equals(IdleExpiry.TIMER_NAME)) {
+        throw new IllegalArgumentException("timer name '" + name + "' is reserved");
+      }
     }
 
     private void setTimer(String name, Instant dueTime, byte[] payload) {

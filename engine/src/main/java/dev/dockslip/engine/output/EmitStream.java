@@ -361,16 +361,13 @@ public final class EmitStream {
     return blockStart[0];
   }
 
-  /**
-   * Returns the row {@code block} without the contents of a key's emits, or null if it has none.
-   */
-  public static byte @Nullable [] eraseEmits(byte[] block, KeyId keyId) {
+  /** Returns the row {@code block} with placeholders for some emits, or null if none matches. */
+  public static byte @Nullable [] eraseEmits(byte[] block, Predicate<Emit> condition) {
     ByteWriter writer = new ByteWriter(block.length);
     boolean hasChange = false;
     for (ByteReader reader = readBlock(block); reader.hasRemaining(); ) {
       Emit emit = Emit.readFrom(reader);
-      boolean isErased =
-          emit.key().equals(keyId.getKey()) && emit.keyType().equals(keyId.getKeyType());
+      boolean isErased = !emit.isErased() && condition.test(emit);
       (isErased ? Emit.ERASED : emit).writeTo(writer);
       hasChange |= isErased;
     }

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.processor;
 
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.admin.DeadLetterEmitSweep;
 import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.admin.InboxPurge;
 import dev.dockslip.engine.admin.KeyCommands;
@@ -19,6 +20,7 @@ import dev.dockslip.engine.input.ProducerExpiry;
 import dev.dockslip.engine.input.ProducerTable;
 import dev.dockslip.engine.input.QueuedArrivals;
 import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.IdleExpiry;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.InvocationRecorder;
 import dev.dockslip.engine.invocation.InvocationStarter;
@@ -100,6 +102,7 @@ public final class PartitionProcessor {
   private final Subscriptions subscriptions;
   private final Broadcasts broadcasts;
   private final KeyErasures erasures;
+  private final DeadLetterEmitSweep emitSweep;
   private final RequestRouter router;
   private final PartitionQuota partitionQuota;
   private final WorkScheduler scheduler;
@@ -156,7 +159,8 @@ public final class PartitionProcessor {
             new MessageSender(context, streams, runQueue, inboxQuota),
             calls.queues(),
             deadLetters,
-            recentRecords);
+            recentRecords,
+            new IdleExpiry(context, calls.queries()));
     partitionQuota = new PartitionQuota(context, inboxQuota, streams);
     admission =
         new InputAdmission(
@@ -176,6 +180,7 @@ public final class PartitionProcessor {
         new KeyTypePurge(context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters);
     erasures =
         new KeyErasures(context, keys, runQueue, calls, keyTypePurge, deadLetters, idempotencyKeys);
+    emitSweep = new DeadLetterEmitSweep(context, deadLetters, streams);
     router =
         new RequestRouter(
             context,
@@ -408,6 +413,7 @@ public final class PartitionProcessor {
     KeyIndexBackfill backfill = new KeyIndexBackfill(journal, context.limits().pageRowCount());
     addMaintenance(backfill::hasWork, backfill::indexNextPage);
     addMaintenance(erasures::hasWork, erasures::runStep);
+    addMaintenance(emitSweep::hasWork, emitSweep::sweepNextPage);
   }
 
   private void addTimerSource(

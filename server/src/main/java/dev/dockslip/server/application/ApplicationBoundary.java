@@ -54,7 +54,8 @@ public final class ApplicationBoundary {
         new KeyType<>(binding.keyType().name(), wrapCodec(binding.keyType().eventCodec())),
         wrapHandler(binding.handler()),
         binding.failurePolicy(),
-        binding.attributes());
+        binding.attributes(),
+        binding.idleTimeout());
   }
 
   private <T> Codec<T> wrapCodec(Codec<T> codec) {
