@@ -42,4 +42,7 @@ No rule relates two partitions. The price is that an abandoned command may miss 
 
 Comparing times instead of log indexes was wrong on paper: an ancestor can finish after the owner's last entry, and a restore at the latest point would then erase a key that was created again.
 
+Review found that a restore rewinds the producers, whose resent inputs create the key again. Dropping those would need each producer's position at the erasure, for
+sources that may not resend the same events, so `restore` only names the keys.
+
 A partition's last archived segment never expires, so the leader writes one more entry some time after an erasure.

@@ -27,13 +27,13 @@ whole moved half. The scan therefore bypasses the filter, and stops at its last 
 
 ## The export
 
-An export is a listing whose entries carry state, in one slice of the hashes per partition, so it needs no request of its own.
+An export is a listing whose entries carry state, in two slices of the hashes per partition, so it needs no request of its own.
 
 | option | verdict |
 | --- | --- |
 | List the keys, and read each one | A request and a commit per key, and one more per map |
 | Read a checkpoint, or the archive | A snapshot per partition that costs the leader nothing. But it needs a reader of every row format outside the engine, pins disk space, and cannot resume on another replica |
-| **Pages from the leader** | Chosen. Scan threads read the main rows, and then the values and bundles that those name, so the partition's thread only copies. One page per commit and partition paces it |
+| **Pages from the leader** | Chosen. Scan threads read the main rows, and then the values and bundles that those name, so the partition's thread only copies. One page per commit and slice paces it |
 
 A key can be larger than any page. Its position is then extended by that of its next map entry. Index rows end with 0xFF, so that a scan from such a position
 still finds the key, and no node has to parse a client's position.

@@ -59,7 +59,8 @@ def consume_updates(base_url, database):
         replace_cursor(database, stored_cursor, cursor)
     # After a split, the new partition's emits wait for an acknowledgement that a crash can omit.
     call_subscription("acknowledge", cursor)
-    while (page := call_subscription("fetch?wait_ms=500", cursor))["emits"]:
+    # A page of erased emits is empty, and still advances the cursor.
+    while (page := call_subscription("fetch?wait_ms=500", cursor))["cursor"] != cursor:
         rows = [(emit["key"], json.dumps(emit["value"])) for emit in page["emits"]]
         with database:
             database.executemany("INSERT INTO updates VALUES (?, ?)", rows)

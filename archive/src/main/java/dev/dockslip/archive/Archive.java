@@ -169,13 +169,18 @@ public final class Archive {
     List<ArchiveStream> streams = new ArrayList<>();
     for (String name : store.listDirectories(getName("", timelineId) + "/")) {
       if (name.matches("[0-9]{1,9}")) {
-        int partition = Integer.parseInt(name);
-        String directory = getPartitionDirectory(timelineId, partition);
-        for (String recovery : store.listDirectories(directory)) {
-          streams.add(
-              getStream(timelineId, partition, (int) Names.parseNumber(directory, recovery)));
-        }
+        streams.addAll(listStreams(timelineId, Integer.parseInt(name)));
       }
+    }
+    return streams;
+  }
+
+  /** Lists the streams of one partition, one per recovery. */
+  public List<ArchiveStream> listStreams(long timelineId, int partition) throws IOException {
+    List<ArchiveStream> streams = new ArrayList<>();
+    String directory = getPartitionDirectory(timelineId, partition);
+    for (String recovery : store.listDirectories(directory)) {
+      streams.add(getStream(timelineId, partition, (int) Names.parseNumber(directory, recovery)));
     }
     return streams;
   }

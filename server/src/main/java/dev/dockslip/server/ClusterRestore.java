@@ -3,6 +3,7 @@ package dev.dockslip.server;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.NodeRestore;
+import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
@@ -19,6 +20,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -119,6 +122,21 @@ public final class ClusterRestore implements AutoCloseable {
 
   public RestorePlan loadPlan(long timelineId) throws IOException {
     return RestorePlan.load(destination, timelineId);
+  }
+
+  /** Returns the keys that the restored cluster erases again, as TYPE/KEY. */
+  public List<String> listErasedKeys(RestorePlan plan) {
+    try {
+      Archive source = openSource(plan);
+      Set<String> keys = new TreeSet<>();
+      for (PartitionPlan partition : plan.partitions()) {
+        plan.listLaterErasures(source, partition).forEach(keyId -> keys.add(keyId.toString()));
+      }
+      return List.copyOf(keys);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the erasures: " + exception.getMessage(), exception);
+    }
   }
 
   /** Reads and checks every object that the restores of all nodes would read. */

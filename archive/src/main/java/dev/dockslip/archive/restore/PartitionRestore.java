@@ -1,8 +1,6 @@
 package dev.dockslip.archive.restore;
 
 import dev.dockslip.archive.Archive;
-import dev.dockslip.archive.ArchiveStream;
-import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.engine.admin.ErasureRequest;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.engine.journal.DecodedEntry;
@@ -17,7 +15,6 @@ import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.SnapshotWriter;
 import dev.dockslip.storage.state.StateStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -48,7 +45,11 @@ final class PartitionRestore {
       RowCache rows = new RowCache(store, 2 * maxDirtyBytes, KeyId::isMainRowKey);
       applyLog(store, rows);
       reader.checkSummary(PartitionSummary.loadFrom(rows));
-      requestLaterErasures(rows);
+      for (KeyId keyId : plan.listLaterErasures(source, partition)) {
+        rows.put(
+            new ErasureRequest(keyId, ErasureRequest.RESTORED_COMMAND_ID).createRowKey(),
+            RowWriter.EMPTY_VALUE);
+      }
       PartitionHeader.recordRestore(
           rows, plan.getRecoveryId(), partition.completeTimeMillis(), plan.isComplete());
       Checkpoint checkpoint =
@@ -56,30 +57,6 @@ final class PartitionRestore {
               partition.point().entry().index() + 1, Terms.getFirstTerm(plan.getRecoveryId()));
       store.writeCheckpoint(checkpoint, rows.freezeChanges());
       return checkpoint;
-    }
-  }
-
-  /** Makes the first leader erase the keys that this partition has erased after the cut. */
-  private void requestLaterErasures(RowCache rows) throws IOException {
-    for (long timelineId : source.listTimelineIds()) {
-      ArchiveStream stream =
-          timelineId < plan.source().id()
-              ? null
-              : source.findLastStream(timelineId, partition.partition());
-      if (stream != null) {
-        long cutIndex =
-            timelineId == plan.source().id() && stream.getRecoveryId() == partition.recoveryId()
-                ? partition.point().entry().index()
-                : 0;
-        for (ErasureLedger.Item item : stream.getErasures().listItems()) {
-          for (KeyId keyId :
-              item.index() > cutIndex ? stream.getErasures().readKeys(item) : List.<KeyId>of()) {
-            rows.put(
-                new ErasureRequest(keyId, ErasureRequest.RESTORED_COMMAND_ID).createRowKey(),
-                RowWriter.EMPTY_VALUE);
-          }
-        }
-      }
     }
   }
 

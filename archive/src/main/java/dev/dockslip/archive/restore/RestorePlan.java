@@ -2,8 +2,11 @@ package dev.dockslip.archive.restore;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.PartitionSummary;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -119,6 +122,27 @@ public record RestorePlan(
     for (CompletableFuture<PartitionSummary> result : results) {
       var _ = ReadAhead.awaitResult(result);
     }
+  }
+
+  /** Returns the keys that {@code partition} has erased after the cut, in any later history. */
+  public List<KeyId> listLaterErasures(Archive archive, PartitionPlan partition)
+      throws IOException {
+    List<KeyId> keyIds = new ArrayList<>();
+    for (long id : archive.listTimelineIds()) {
+      for (ArchiveStream stream :
+          id < source.id()
+              ? List.<ArchiveStream>of()
+              : archive.listStreams(id, partition.partition())) {
+        int order =
+            id > source.id() ? 1 : Integer.compare(stream.getRecoveryId(), partition.recoveryId());
+        for (ErasureLedger.Item item : stream.getErasures().listItems()) {
+          if (order > 0 || (order == 0 && item.index() > partition.point().entry().index())) {
+            keyIds.addAll(stream.getErasures().readKeys(item));
+          }
+        }
+      }
+    }
+    return keyIds;
   }
 
   void save(Archive archive) throws IOException {

@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.server.ClusterRestore;
 import dev.dockslip.server.application.ApplicationJars;
@@ -162,11 +163,12 @@ final class ClusterUpCommand implements Callable<Integer> {
               /* timelineId= */ null,
               restoreTime);
       builder.founder(
-          configurations ->
-              restoreReport =
-                  RestoreReport.create(
-                      ClusterRestore.restoreAllNodes(target, configurations),
-                      /* isStored= */ true));
+          configurations -> {
+            RestorePlan plan = ClusterRestore.restoreAllNodes(target, configurations);
+            try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
+              restoreReport = RestoreReport.create(restore, plan, /* isStored= */ true);
+            }
+          });
     } else if (restoreTime != null) {
       throw new IllegalArgumentException("--restore-time needs --restore-from");
     }

@@ -25,7 +25,10 @@ import picocli.CommandLine.Option;
     })
 final class ExportCommand extends KeyQueryCommand {
   /** Each slice has a thread, and two pages in memory. */
-  private static final int MAX_SLICE_COUNT = 32;
+  private static final int MAX_SLICE_COUNT = 64;
+
+  /** Each page waits for a commit. More slices are faster, and delay live input more. */
+  private static final int SLICES_PER_PARTITION = 2;
 
   @Option(
       names = "--output",
@@ -41,7 +44,7 @@ final class ExportCommand extends KeyQueryCommand {
         ExportProgress.createInitial(
             "%s in timeline %x of cluster %s"
                 .formatted(createQuery(), placement.timelineId(), placement.clusterId()),
-            Math.min(MAX_SLICE_COUNT, placement.partitions().size()));
+            Math.min(MAX_SLICE_COUNT, SLICES_PER_PARTITION * placement.partitions().size()));
     try {
       if (file == null) {
         ExportProgress progress =

@@ -118,7 +118,7 @@ final class RestoreCommand implements Callable<Integer> {
               ? restore.loadPlan(planId)
               : isDryRun ? restore.previewPlan(target) : restore.createPlan(target, configurations);
       RestoreReport report =
-          RestoreReport.create(plan, /* isStored= */ planId != null || !isDryRun);
+          RestoreReport.create(restore, plan, /* isStored= */ planId != null || !isDryRun);
       List<String> lines = new ArrayList<>(report.formatLines());
       if (isDryRun) {
         for (ServerConfiguration configuration : configurations) {

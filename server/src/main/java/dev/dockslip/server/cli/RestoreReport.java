@@ -2,6 +2,7 @@ package dev.dockslip.server.cli;
 
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.server.ClusterRestore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,10 +19,11 @@ record RestoreReport(
     String sourceTimeline,
     String lostFrom,
     boolean archivedCallsResume,
-    List<PartitionReport> partitions) {
+    List<PartitionReport> partitions,
+    List<String> erasedKeys) {
   record PartitionReport(int id, long lastIndex, String lostFrom, long omittedEntryCount) {}
 
-  static RestoreReport create(RestorePlan plan, boolean isStored) {
+  static RestoreReport create(ClusterRestore restore, RestorePlan plan, boolean isStored) {
     return new RestoreReport(
         isStored ? Timeline.formatId(plan.timelineId()) : null,
         Timeline.formatId(plan.source().id()),
@@ -35,7 +37,8 @@ record RestoreReport(
                         partition.point().entry().index(),
                         Instant.ofEpochMilli(partition.completeTimeMillis()).toString(),
                         partition.omittedEntryCount()))
-            .toList());
+            .toList(),
+        restore.listErasedKeys(plan));
   }
 
   List<String> formatLines() {
@@ -52,6 +55,11 @@ record RestoreReport(
         archivedCallsResume
             ? "Services with archived intents resume by themselves. Other calls wait for 'dockslip enable-calls'."
             : "All calls wait for 'dockslip enable-calls'.");
+    if (!erasedKeys.isEmpty()) {
+      lines.add(
+          "These keys were erased after the cut, and are erased again. Resent inputs create them anew, so repeat 'dockslip key erase' once the producers have caught up:");
+      erasedKeys.forEach(key -> lines.add("  " + key));
+    }
     return lines;
   }
 }
