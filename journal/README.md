@@ -24,6 +24,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Row deltas, and values in rows of their own](row-deltas.md)
 - [Changed ordered rows in memory](ordered-rows.md)
 - [Materializing state on followers](follower-state.md)
+- [The followers' path](follower-path.md)
 - [When checkpoints run](checkpoint-scheduling.md)
 - [Encoding records: full values or deltas, and compression](record-encoding.md)
 - [Invocation records: logical or physical](invocation-records.md)

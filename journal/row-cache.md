@@ -56,7 +56,7 @@ are meaningful. It wrote 1,222 bytes per event to the disks, and each node had 4
 
 We had expected the reads in advance to vanish. They include the bundles that followers change, which are rarely in
 memory; we did not separate those from main rows. Applying a patch's hunks directly to the slab would save at most the
-1.5% of `Delta.convert`, and was not built. [Ordered rows](../experiments/page-directory/README.md) were the larger item.
+1.5% of `Delta.convert`, and was not built. [Ordered rows](follower-path.md) were the larger item.
 
 **The table alone showed no gain in the total.** Three alternating runs of 20 s at saturation, with 4 million keys on an idle machine, took 35.6, 25.3 and
 29.0 µs per event before it (`17425b10`) and 27.3, 34.5 and 29.1 with it (`9399c727`). Disk bytes fell from 1,190 to 1,217 to between 1,122 and 1,173.

@@ -151,6 +151,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, startOffset, offset);
   }
 
+  /** Returns to {@code earlierOffset}, which {@link #getOffset} has returned. */
+  public void rewindTo(int earlierOffset) {
+    offset = earlierOffset;
+  }
+
   /** Returns the array that the offsets refer to. */
   public byte[] getBuffer() {
     return buffer;

@@ -86,10 +86,25 @@ public final class DecodedEntry {
 
   @SuppressWarnings("ByteBufferBackingArray") // The view wraps a whole array.
   private static void applyPatch(RowCache rows, byte[] key, ByteReader patch, ByteWriter target) {
-    ByteBuffer before = rows.viewPointRow(key);
+    int previousHeadLength = patch.readVarintAsInt();
+    int headLength = patch.readVarintAsInt();
+    // A row without a head may stay as it was, and must then not count as changed.
+    boolean isInPlace = headLength > 0 && headLength == previousHeadLength;
+    ByteBuffer before = isInPlace ? rows.editPointRow(key) : rows.viewPointRow(key);
     ByteReader source = new ByteReader(before.array(), before.position(), before.remaining());
-    source.skip(patch.readVarintAsInt());
-    patch.transferTo(target, patch.readVarintAsInt());
+    source.skip(previousHeadLength);
+    if (isInPlace) {
+      System.arraycopy(
+          patch.getBuffer(), patch.skip(headLength), before.array(), before.position(), headLength);
+      Delta.applyInPlace(patch, source);
+      if (!patch.hasRemaining()) {
+        Delta.checkConsumed(source);
+        return;
+      }
+      target.writeRaw(before.array(), before.position(), source.getOffset() - before.position());
+    } else {
+      patch.transferTo(target, headLength);
+    }
     while (patch.hasRemaining()) {
       Delta.apply(patch, source, target);
     }

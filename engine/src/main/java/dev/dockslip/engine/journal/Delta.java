@@ -3,6 +3,9 @@ package dev.dockslip.engine.journal;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * The difference between a source and a target byte string. It works in both directions: followers
@@ -17,7 +20,29 @@ import dev.dockslip.protocol.MalformedDataException;
  * of that range and its replacement, with the shorter one padded with zeros.
  */
 public final class Delta {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Delta() {}
+
+  /**
+   * Consumes hunks and their source, and changes that source into their target. It stops before the
+   * first hunk that changes a length, from which {@link #apply} can continue.
+   */
+  static void applyInPlace(ByteReader deltas, ByteReader source) {
+    while (deltas.hasRemaining()) {
+      int hunkOffset = deltas.getOffset();
+      int equalLength = deltas.readVarintAsInt();
+      int length = deltas.readVarintAsInt();
+      if (deltas.readVarintAsInt() != length) {
+        deltas.rewindTo(hunkOffset);
+        return;
+      }
+      source.skip(equalLength);
+      xorInto(
+          source.getBuffer(), source.skip(length), deltas.getBuffer(), deltas.skip(length), length);
+    }
+  }
 
   /** Consumes one delta and its source, and appends the target to {@code target}. */
   static void apply(ByteReader delta, ByteReader source, ByteWriter target) {
@@ -50,7 +75,15 @@ public final class Delta {
   }
 
   static void xorInto(byte[] target, int targetOffset, byte[] source, int offset, int length) {
-    for (int index = 0; index < length; index++) {
+    int wordEnd = Math.min(target.length - targetOffset, source.length - offset) - Long.BYTES;
+    int index = 0;
+    for (; index < length && index <= wordEnd; index += Long.BYTES) {
+      // The last word's bytes past length keep their values.
+      long mask = -1L >>> (Byte.SIZE * Math.max(0, index + Long.BYTES - length));
+      long word = (long) WORD.get(source, offset + index) & mask;
+      WORD.set(target, targetOffset + index, (long) WORD.get(target, targetOffset + index) ^ word);
+    }
+    for (; index < length; index++) {
       target[targetOffset + index] ^= source[offset + index];
     }
   }

@@ -49,6 +49,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final EventLoop eventLoop;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong mailboxRequestBytes = new AtomicLong();
+  private final RowLoader rowLoader;
   private final Runnable wakeAction;
   private final AdmissionPermits.Holder permit;
   private volatile long leaderQueuedBytes;
@@ -76,6 +77,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     this.partition = partition;
     this.services = services;
     eventLoop = services.environment().eventLoop();
+    rowLoader =
+        new RowLoader(
+            eventLoop::getNanoTime,
+            services.environment().scanExecutor(),
+            services.settings().limits().pageRowCount());
     maxDirtyBytes = services.maxDirtyBytes();
     handledNanos = eventLoop.getNanoTime();
     nextRoundNanos = handledNanos;
@@ -327,8 +333,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
-  public void runLoad(RowLoad load, Runnable completion) {
-    new RowLoadTask(load, services.environment(), () -> post(completion)).addThread();
+  public boolean runLoad(RowLoad load, Runnable completion) {
+    return rowLoader.runLoad(load, () -> post(completion));
   }
 
   private void beginRound() {

@@ -41,8 +41,11 @@ final class ReplicatedRows {
     /** See {@link PartitionEnvironment#loadsRowsInAdvance}. */
     boolean loadsRowsInAdvance();
 
-    /** Runs {@code load} on other threads, and then {@code completion} on the engine's. */
-    void runLoad(RowLoad load, Runnable completion);
+    /**
+     * Returns whether {@code load} has ended at once. If not, it continues on other threads, and
+     * then {@code completion} runs on the engine's.
+     */
+    boolean runLoad(RowLoad load, Runnable completion);
   }
 
   /** The decompressed size of the entries whose rows a follower loads together. */
@@ -159,17 +162,22 @@ final class ReplicatedRows {
    */
   boolean loadRows(List<byte[]> keys, Runnable completion) {
     RowLoad load = listener.loadsRowsInAdvance() ? cache.createLoad(keys) : null;
-    if (load != null) {
-      listener.runLoad(
-          load,
-          () -> {
-            if (!isClosed) {
-              cache.finishLoad(load);
-              completion.run();
-            }
-          });
+    if (load == null) {
+      return true;
     }
-    return load == null;
+    boolean hasEnded =
+        listener.runLoad(
+            load,
+            () -> {
+              if (!isClosed) {
+                cache.finishLoad(load);
+                completion.run();
+              }
+            });
+    if (hasEnded) {
+      cache.finishLoad(load);
+    }
+    return hasEnded;
   }
 
   void requestCheckpoint(long index) {
@@ -185,7 +193,9 @@ final class ReplicatedRows {
   /** Starts a checkpoint if one is needed. The rows must be at the end of an entry. */
   void startCheckpointIfNeeded() {
     if (expediteAction != null
-        && (cache.getActiveBytes() >= maxDirtyBytes / 4 || cache.isShortOfMemory())) {
+        && (cache.getActiveBytes() >= maxDirtyBytes / 4
+            || cache.isShortOfMemory()
+            || cache.displacesPriorityRows())) {
       expediteAction.run();
       expediteAction = null;
     }
@@ -203,6 +213,7 @@ final class ReplicatedRows {
         && hasProgress
         && (isRequested
             || cache.hasManyTombstones()
+            || cache.displacesPriorityRows()
             || cache.getActiveBytes() >= checkpointFraction * maxDirtyBytes / 2
             || cache.getCopiedBytes() / MAX_COPIES_PER_DIRTY_BYTE >= maxDirtyBytes)) {
       checkpointFraction = 1;

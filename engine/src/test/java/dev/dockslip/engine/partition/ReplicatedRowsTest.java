@@ -98,7 +98,7 @@ class ReplicatedRowsTest {
     }
 
     @Override
-    public void runLoad(RowLoad load, Runnable completion) {
+    public boolean runLoad(RowLoad load, Runnable completion) {
       throw new UnsupportedOperationException();
     }
   }

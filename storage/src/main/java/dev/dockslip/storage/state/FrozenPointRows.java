@@ -17,7 +17,8 @@ final class FrozenPointRows {
 
   private final int epoch;
   private final KeyHasher hasher;
-  private final List<Part> parts = new ArrayList<>();
+  private final List<Part> priorityParts = new ArrayList<>();
+  private final List<Part> otherParts = new ArrayList<>();
 
   FrozenPointRows(int epoch, KeyHasher hasher) {
     this.epoch = epoch;
@@ -25,16 +26,22 @@ final class FrozenPointRows {
   }
 
   /** Adds the rows that {@code slab} has now. Called before another thread reads any. */
-  Part addSlab(RowSlab slab) {
+  Part addSlab(RowSlab slab, boolean hasPriority) {
     Part part = new Part(new Extent(slab, slab.getEndOffset()));
-    parts.add(part);
+    getParts(hasPriority).add(part);
     return part;
   }
 
   /** Passes each row once, in small batches, so that the cache misses of look-ups can overlap. */
   void visitBatches(Consumer<List<PointRow>> visitor) {
+    visitBatches(/* hasPriority= */ true, visitor);
+    visitBatches(/* hasPriority= */ false, visitor);
+  }
+
+  /** Passes only the priority rows, or only the others. */
+  void visitBatches(boolean hasPriority, Consumer<List<PointRow>> visitor) {
     List<PointRow> batch = new ArrayList<>(BATCH_SIZE);
-    for (Part part : parts) {
+    for (Part part : getParts(hasPriority)) {
       Extent extent = part.extent;
       RowSlab slab = extent.slab;
       for (int row = 0; row < extent.endOffset; row += slab.getRowBytes(row)) {
@@ -48,6 +55,10 @@ final class FrozenPointRows {
       }
     }
     visitor.accept(batch);
+  }
+
+  private List<Part> getParts(boolean hasPriority) {
+    return hasPriority ? priorityParts : otherParts;
   }
 
   /** The frozen rows of one slab. */

@@ -3,7 +3,9 @@ package dev.dockslip.storage.state;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +24,21 @@ final class OrderedRowChanges {
     boolean visitEntry(byte[] key, byte @Nullable [] value);
   }
 
-  private final OrderedRowTable entries = new OrderedRowTable();
+  private static final int TAG_COUNT = 1 << Byte.SIZE;
+
+  /** Never written. */
+  private static final OrderedRowTable EMPTY_TABLE = new OrderedRowTable();
+
+  /** By a key's first byte, so that a short queue is searched apart from a large index. */
+  private final @Nullable OrderedRowTable[] tables = new OrderedRowTable[TAG_COUNT];
+
   private final NavigableSet<byte[]> deletedPrefixes = new TreeSet<>(RowKeys.ORDER);
-  private long prefixBytes;
+  private long usedBytes;
+  private long tombstoneCount;
 
   /** Returns the value of {@code key}, from {@code olderRows} unless this layer decides it. */
   byte @Nullable [] get(byte[] key, Function<byte[], byte @Nullable []> olderRows) {
-    OrderedRowTable.Cursor entry = entries.find(key);
+    OrderedRowTable.Cursor entry = getTable(getTag(key)).find(key);
     if (entry != null) {
       return entry.getValue();
     }
@@ -37,15 +47,15 @@ final class OrderedRowChanges {
 
   /** Sets a row. {@code isAbsent} promises that the row does not exist now. */
   void put(byte[] key, byte[] value, boolean isAbsent) {
-    entries.put(key, value, isAbsent);
+    changeTable(getTag(key), table -> table.put(key, value, isAbsent));
   }
 
   void delete(byte[] key) {
-    entries.put(key, null, /* isAbsent= */ false);
+    changeTable(getTag(key), table -> table.put(key, null, /* isAbsent= */ false));
   }
 
   void deletePrefix(byte[] prefix) {
-    entries.removePrefix(prefix);
+    changeTable(getTag(prefix), table -> table.removePrefix(prefix));
     if (findDeletedPrefix(prefix) != null) {
       return;
     }
@@ -53,10 +63,10 @@ final class OrderedRowChanges {
     while ((longerPrefix = deletedPrefixes.ceiling(prefix)) != null
         && RowKeys.startsWith(longerPrefix, prefix)) {
       deletedPrefixes.remove(longerPrefix);
-      prefixBytes -= longerPrefix.length + PREFIX_OVERHEAD_BYTES;
+      usedBytes -= longerPrefix.length + PREFIX_OVERHEAD_BYTES;
     }
     deletedPrefixes.add(prefix);
-    prefixBytes += prefix.length + PREFIX_OVERHEAD_BYTES;
+    usedBytes += prefix.length + PREFIX_OVERHEAD_BYTES;
   }
 
   Iterable<byte[]> getDeletedPrefixes() {
@@ -79,11 +89,11 @@ final class OrderedRowChanges {
   }
 
   long getTombstoneCount() {
-    return entries.getTombstoneCount();
+    return tombstoneCount;
   }
 
   long getUsedBytes() {
-    return entries.getUsedBytes() + prefixBytes;
+    return usedBytes;
   }
 
   /** Returns a view of {@code olderRows} with these changes applied. */
@@ -122,6 +132,27 @@ final class OrderedRowChanges {
     cursor.visitThrough(null, entryWriter);
   }
 
+  private static int getTag(byte[] key) {
+    return key.length == 0 ? 0 : Byte.toUnsignedInt(key[0]);
+  }
+
+  private OrderedRowTable getTable(int tag) {
+    return Objects.requireNonNullElse(tables[tag], EMPTY_TABLE);
+  }
+
+  private void changeTable(int tag, Consumer<OrderedRowTable> change) {
+    OrderedRowTable table = tables[tag];
+    if (table == null) {
+      table = new OrderedRowTable();
+      tables[tag] = table;
+    }
+    usedBytes -= table.getUsedBytes();
+    tombstoneCount -= table.getTombstoneCount();
+    change.accept(table);
+    usedBytes += table.getUsedBytes();
+    tombstoneCount += table.getTombstoneCount();
+  }
+
   private byte @Nullable [] findDeletedPrefix(byte[] key) {
     byte[] floor = deletedPrefixes.floor(key);
     return floor != null && RowKeys.startsWith(key, floor) ? floor : null;
@@ -130,14 +161,16 @@ final class OrderedRowChanges {
   /** Advances through the entries that have a prefix, tombstones included. */
   private final class EntryCursor {
     private final byte[] prefix;
-    private final OrderedRowTable.Cursor position;
+    private int tag;
+    private OrderedRowTable.Cursor position;
     private byte @Nullable [] nextKey;
     private byte @Nullable [] lastVisitedKey;
     private boolean stopped;
 
     EntryCursor(byte[] prefix, byte[] startKey) {
       this.prefix = prefix;
-      position = entries.seek(startKey);
+      tag = getTag(prefix);
+      position = getTable(tag).seek(startKey);
       readKey();
     }
 
@@ -159,6 +192,10 @@ final class OrderedRowChanges {
 
     private void readKey() {
       byte[] key = position.copyKey();
+      while (key == null && prefix.length == 0 && tag < TAG_COUNT - 1) {
+        position = getTable(++tag).seek(prefix);
+        key = position.copyKey();
+      }
       nextKey = key != null && RowKeys.startsWith(key, prefix) ? key : null;
     }
   }

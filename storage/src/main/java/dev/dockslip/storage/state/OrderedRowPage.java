@@ -26,8 +26,10 @@ final class OrderedRowPage {
   private static final int MAX_PACKED_BYTES = 4096;
   private static final int MAX_PACKED_VALUE_BYTES = 512;
 
-  /** The page, its node in the table's tree, and the headers and slots of its arrays. */
-  private static final int PAGE_OVERHEAD_BYTES = 640;
+  /** The page, its slots in the {@link PageDirectory}, its offsets and its arrays' headers. */
+  private static final int PAGE_OVERHEAD_BYTES = 384;
+
+  private static final byte[][] NO_LARGE_VALUES = {};
 
   /** No key of this page is below it, and no key of the previous page reaches it. */
   final byte[] lowerBound;
@@ -35,7 +37,12 @@ final class OrderedRowPage {
   /** Row {@code n} lies between the offsets {@code n} and {@code n + 1}. */
   private final int[] offsets = new int[MAX_ROW_COUNT + 1];
 
-  private final byte[] @Nullable [] largeValues = new byte[MAX_ROW_COUNT][];
+  /**
+   * Empty until the first large value. Moving references, even nulls, makes the garbage collector
+   * scan their array. See journal/follower-path.md.
+   */
+  private byte[] @Nullable [] largeValues = NO_LARGE_VALUES;
+
   private byte[] bytes = {};
   private int rowCount;
   private long largeValueBytes;
@@ -49,7 +56,11 @@ final class OrderedRowPage {
   }
 
   long getUsedBytes() {
-    return PAGE_OVERHEAD_BYTES + lowerBound.length + bytes.length + largeValueBytes;
+    return PAGE_OVERHEAD_BYTES
+        + lowerBound.length
+        + bytes.length
+        + (long) largeValues.length * Integer.BYTES
+        + largeValueBytes;
   }
 
   /** Returns whether the page must be split before it takes another row. */
@@ -86,7 +97,7 @@ final class OrderedRowPage {
     if ((bytes[offsets[index]] & TOMBSTONE) != 0) {
       return null;
     }
-    byte[] largeValue = largeValues[index];
+    byte[] largeValue = getLargeValue(index);
     return largeValue != null
         ? largeValue
         : Arrays.copyOfRange(bytes, getValueOffset(index), offsets[index + 1]);
@@ -100,8 +111,10 @@ final class OrderedRowPage {
   /** Adds a row before {@code index}. A null {@code value} makes it a tombstone. */
   void addRow(int index, byte[] key, byte @Nullable [] value, boolean isInserted) {
     System.arraycopy(offsets, index, offsets, index + 1, rowCount - index + 1);
-    System.arraycopy(largeValues, index, largeValues, index + 1, rowCount - index);
-    largeValues[index] = null;
+    if (largeValues.length > 0) {
+      System.arraycopy(largeValues, index, largeValues, index + 1, rowCount - index);
+      largeValues[index] = null;
+    }
     rowCount++;
     resizeRow(index, HEADER_BYTES + key.length + getPackedLength(value));
     bytes[offsets[index]] = (byte) (isInserted ? INSERTED : 0);
@@ -130,8 +143,10 @@ final class OrderedRowPage {
     }
     moveRows(endIndex, offsets[startIndex] - offsets[endIndex]);
     System.arraycopy(offsets, endIndex, offsets, startIndex, rowCount - endIndex + 1);
-    System.arraycopy(largeValues, endIndex, largeValues, startIndex, rowCount - endIndex);
-    Arrays.fill(largeValues, rowCount - (endIndex - startIndex), rowCount, null);
+    if (largeValues.length > 0) {
+      System.arraycopy(largeValues, endIndex, largeValues, startIndex, rowCount - endIndex);
+      Arrays.fill(largeValues, rowCount - (endIndex - startIndex), rowCount, null);
+    }
     rowCount -= endIndex - startIndex;
   }
 
@@ -143,7 +158,7 @@ final class OrderedRowPage {
     upper.rowCount = rowCount - startIndex;
     for (int index = 0; index < upper.rowCount; index++) {
       upper.offsets[index + 1] = offsets[startIndex + index + 1] - offsets[startIndex];
-      upper.setLargeValue(index, largeValues[startIndex + index]);
+      upper.setLargeValue(index, getLargeValue(startIndex + index));
     }
     removeRows(startIndex, rowCount);
     bytes = Arrays.copyOf(bytes, offsets[rowCount]);
@@ -170,8 +185,18 @@ final class OrderedRowPage {
     }
   }
 
+  private byte @Nullable [] getLargeValue(int index) {
+    return largeValues.length == 0 ? null : largeValues[index];
+  }
+
   private void setLargeValue(int index, byte @Nullable [] value) {
-    byte[] oldValue = largeValues[index];
+    if (largeValues.length == 0) {
+      if (value == null) {
+        return;
+      }
+      largeValues = new byte[MAX_ROW_COUNT][];
+    }
+    byte[] oldValue = getLargeValue(index);
     largeValueBytes +=
         (value == null ? 0 : value.length) - (oldValue == null ? 0 : oldValue.length);
     largeValues[index] = value;

@@ -2,9 +2,6 @@ package dev.dockslip.storage.state;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class OrderedRowTable {
   private static final byte[] LEAST_KEY = {};
 
-  /** By lower bound. No page is empty. */
-  private final NavigableMap<byte[], OrderedRowPage> pages = new TreeMap<>(RowKeys.ORDER);
+  /** No page is empty. */
+  private final PageDirectory pages = new PageDirectory();
 
   private long usedBytes;
   private long tombstoneCount;
@@ -32,16 +29,16 @@ final class OrderedRowTable {
 
   /** Returns a cursor at the row or tombstone of {@code key}, or null if there is neither. */
   @Nullable Cursor find(byte[] key) {
-    OrderedRowPage page = findPage(key);
+    OrderedRowPage page = pages.findFloor(key);
     int index = page == null ? -1 : page.findIndex(key);
     return index < 0 ? null : new Cursor(page, index);
   }
 
   /** Returns a cursor at the first row or tombstone whose key is at least {@code key}. */
   Cursor seek(byte[] key) {
-    OrderedRowPage page = findPage(key);
+    OrderedRowPage page = pages.findFloor(key);
     return page == null
-        ? new Cursor(getPage(pages.firstEntry()), 0)
+        ? new Cursor(pages.findHigher(key), 0)
         : new Cursor(page, findCeilingIndex(page, key));
   }
 
@@ -80,12 +77,8 @@ final class OrderedRowTable {
     }
   }
 
-  private @Nullable OrderedRowPage findPage(byte[] key) {
-    return getPage(pages.floorEntry(key));
-  }
-
   private OrderedRowPage findPageWithRoom(byte[] key) {
-    OrderedRowPage page = findPage(key);
+    OrderedRowPage page = pages.findFloor(key);
     if (page == null) {
       return addPage(new OrderedRowPage(LEAST_KEY));
     }
@@ -99,7 +92,7 @@ final class OrderedRowTable {
   }
 
   private OrderedRowPage addPage(OrderedRowPage page) {
-    pages.put(page.lowerBound, page);
+    pages.add(page);
     usedBytes += page.getUsedBytes();
     return page;
   }
@@ -107,7 +100,7 @@ final class OrderedRowTable {
   private void removeRows(OrderedRowPage page, int startIndex, int endIndex) {
     usedBytes -= page.getUsedBytes();
     if (endIndex - startIndex == page.getRowCount()) {
-      pages.remove(page.lowerBound);
+      pages.remove(page);
     } else {
       page.removeRows(startIndex, endIndex);
       usedBytes += page.getUsedBytes();
@@ -117,11 +110,6 @@ final class OrderedRowTable {
   private static int findCeilingIndex(OrderedRowPage page, byte[] key) {
     int index = page.findIndex(key);
     return index >= 0 ? index : ~index;
-  }
-
-  private static @Nullable OrderedRowPage getPage(
-      Map.@Nullable Entry<byte[], OrderedRowPage> entry) {
-    return entry == null ? null : entry.getValue();
   }
 
   /** A position in the table, which is valid until the table changes. */
@@ -152,7 +140,7 @@ final class OrderedRowTable {
 
     private void skipPageEnd() {
       if (page != null && index == page.getRowCount()) {
-        page = getPage(pages.higherEntry(page.lowerBound));
+        page = pages.findHigher(page.lowerBound);
         index = 0;
       }
     }

@@ -91,13 +91,10 @@ final class PointRowStore {
   SegmentManifest writeChanges(FrozenPointRows changes) throws IOException {
     newSegmentNumbers.clear();
     Appender appender = new Appender();
-    changes.visitBatches(
-        rows -> {
-          for (PointRow row : rows) {
-            index.prefetchSlot(row.hash());
-          }
-          rows.forEach(row -> writeChange(row, appender));
-        });
+    // Priority rows change most often, so a segment with only them dies without being copied.
+    changes.visitBatches(/* hasPriority= */ true, rows -> writeBatch(rows, appender));
+    appender.finishSegmentUnlessSmall();
+    changes.visitBatches(/* hasPriority= */ false, rows -> writeBatch(rows, appender));
     // Rows that have survived their segment tend to live on, so they are kept apart from new ones.
     appender.finishSegment();
     collectSegments(appender);
@@ -158,6 +155,13 @@ final class PointRowStore {
     List<SegmentUsage> usages = index.listSegments();
     usages.forEach(usage -> usage.segment.retain());
     return usages.stream().map(usage -> usage.segment.new Cursor(usage.liveRows)).toList();
+  }
+
+  private void writeBatch(List<PointRow> rows, Appender appender) {
+    for (PointRow row : rows) {
+      index.prefetchSlot(row.hash());
+    }
+    rows.forEach(row -> writeChange(row, appender));
   }
 
   private void writeChange(PointRow row, Appender appender) {
@@ -221,6 +225,12 @@ final class PointRowStore {
       writer.addRow(row);
       predecessors.add(predecessor);
       if (writer.isFull()) {
+        finishSegment();
+      }
+    }
+
+    void finishSegmentUnlessSmall() {
+      if (writer != null && !writer.isSmall()) {
         finishSegment();
       }
     }

@@ -32,10 +32,12 @@ final class PointRowTable {
   private final Predicate<byte[]> isPriorityKey;
   private final RowArena arena = new RowArena();
   private final HashSlots slots = new HashSlots();
+  private final int[] prefetchAddresses = new int[RowCache.PREFETCH_BATCH_SIZE];
 
   private int epoch = RowSlab.NO_EPOCH + 1;
   private boolean hasFrozenEpoch;
   private long changedBytes;
+  private long changedPriorityBytes;
 
   /** The frozen rows that were copied out of freed slabs. */
   private long detachedBytes;
@@ -67,6 +69,26 @@ final class PointRowTable {
     return slab.getRow(RowArena.getRowOffset(address), hash);
   }
 
+  /**
+   * Like {@link #findRow}, but moves the row to the current epoch, so that its value's bytes may be
+   * changed. Returns null for a tombstone, and for a row that a checkpoint may be reading.
+   */
+  @Nullable PointRow findWritableRow(int hash, byte[] key) {
+    long slot = findSlot(hash, key);
+    if (slot == HashSlots.NOT_FOUND) {
+      return null;
+    }
+    Allocation allocation = arena.getAllocation(HashSlots.getReference(slot));
+    RowSlab slab = allocation.slab;
+    int row = RowArena.getRowOffset(HashSlots.getReference(slot));
+    if (slab.getValueLength(row) == TOMBSTONE_LENGTH || isFrozen(slab.getEpoch(row))) {
+      return null;
+    }
+    slab.setFlag(row, RowSlab.REFERENCED, true);
+    markChanged(allocation, row, /* isStored= */ true);
+    return slab.getRow(row, hash);
+  }
+
   /** Returns whether some row has {@code hash}, without reading it. */
   boolean containsHash(int hash) {
     return slots.find(hash, _ -> true) != HashSlots.NOT_FOUND;
@@ -78,13 +100,18 @@ final class PointRowTable {
    */
   void prefetchRows(int[] hashes, int count) {
     prefetchSlots(hashes, count);
-    int sum = 0;
+    int rowCount = 0;
     for (int index = 0; index < count; index++) {
       long slot = slots.find(hashes[index], _ -> true);
       if (slot != HashSlots.NOT_FOUND) {
-        int address = HashSlots.getReference(slot);
-        sum += arena.getAllocation(address).slab.touchRow(RowArena.getRowOffset(address));
+        prefetchAddresses[rowCount++] = HashSlots.getReference(slot);
       }
+    }
+    // A mispredicted branch of the search would discard the loads behind it.
+    int sum = 0;
+    for (int index = 0; index < rowCount; index++) {
+      int address = prefetchAddresses[index];
+      sum += arena.getAllocation(address).slab.touchRow(RowArena.getRowOffset(address));
     }
     prefetchSink += sum;
   }
@@ -136,11 +163,7 @@ final class PointRowTable {
     RowSlab slab = allocation.slab;
     int row = RowArena.getRowOffset(address);
     slab.setValue(row, source, offset, length);
-    if (slab.getEpoch(row) != epoch) {
-      slab.setEpoch(row, epoch);
-      slab.setFlag(row, RowSlab.STORED, isStored);
-      addChangedBytes(allocation, slab.getRowBytes(row));
-    }
+    markChanged(allocation, row, isStored);
   }
 
   /** Returns the size of the rows of the current epoch. */
@@ -148,8 +171,18 @@ final class PointRowTable {
     return changedBytes;
   }
 
+  /** Returns the part of {@link #getChangedBytes} that priority rows take. */
+  long getChangedPriorityBytes() {
+    return changedPriorityBytes;
+  }
+
   long getAllocatedBytes() {
-    return arena.getAllocatedBytes() + detachedBytes + (long) slots.getSize() * SLOT_BYTES_PER_ROW;
+    return arena.getAllocatedBytes() + detachedBytes + getSlotBytes();
+  }
+
+  /** Returns the memory of the priority rows and of all slots. */
+  long getPriorityBytes() {
+    return arena.getPriorityBytes() + getSlotBytes();
   }
 
   /** Returns rows and tombstones, as {@link HashSlots#listSlots} selects them. */
@@ -169,7 +202,7 @@ final class PointRowTable {
     FrozenPointRows frozen = new FrozenPointRows(epoch, hasher);
     for (Allocation allocation : arena.getAllocations()) {
       if (allocation.changedBytes > 0) {
-        allocation.frozenPart = frozen.addSlab(allocation.slab);
+        allocation.frozenPart = frozen.addSlab(allocation.slab, allocation.hasPriority);
         allocation.frozenBytes = allocation.changedBytes;
         allocation.changedBytes = 0;
       }
@@ -177,6 +210,7 @@ final class PointRowTable {
     epoch = Math.incrementExact(epoch);
     hasFrozenEpoch = true;
     changedBytes = 0;
+    changedPriorityBytes = 0;
     return frozen;
   }
 
@@ -270,6 +304,19 @@ final class PointRowTable {
     }
   }
 
+  private long getSlotBytes() {
+    return (long) slots.getSize() * SLOT_BYTES_PER_ROW;
+  }
+
+  private void markChanged(Allocation allocation, int row, boolean isStored) {
+    RowSlab slab = allocation.slab;
+    if (slab.getEpoch(row) != epoch) {
+      slab.setEpoch(row, epoch);
+      slab.setFlag(row, RowSlab.STORED, isStored);
+      addChangedBytes(allocation, slab.getRowBytes(row));
+    }
+  }
+
   private boolean isFrozen(int rowEpoch) {
     return hasFrozenEpoch && rowEpoch == epoch - 1;
   }
@@ -288,6 +335,7 @@ final class PointRowTable {
   private void addChangedBytes(Allocation allocation, int byteCount) {
     allocation.changedBytes += byteCount;
     changedBytes += byteCount;
+    changedPriorityBytes += allocation.hasPriority ? byteCount : 0;
   }
 
   private int allocateRow(byte[] key, int minValueCapacity, boolean hasPriority) {

@@ -76,6 +76,7 @@ final class RowArena {
   private byte[] spareArray = {};
 
   private long allocatedBytes;
+  private long priorityBytes;
 
   /** The number of slabs ever allocated, by which they age. */
   private long tick;
@@ -94,6 +95,11 @@ final class RowArena {
 
   long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  /** Returns the size of the slabs of priority rows. */
+  long getPriorityBytes() {
+    return priorityBytes;
   }
 
   /** Returns a number that changes with each new slab. */
@@ -137,6 +143,7 @@ final class RowArena {
     allocations.remove(allocation);
     allocationsByIndex[allocation.index] = null;
     allocatedBytes -= allocation.slab.bytes.length;
+    priorityBytes -= allocation.hasPriority ? allocation.slab.bytes.length : 0;
     if (allocation.frozenPart == null
         && allocation.slab.bytes.length <= allocatedBytes / (ARENA_BYTES_PER_NEW_SLAB_BYTE / 2)) {
       spareArray = allocation.slab.bytes;
@@ -184,6 +191,7 @@ final class RowArena {
     allocationsByIndex[index] = allocation;
     allocations.add(allocation);
     allocatedBytes += array.length;
+    priorityBytes += hasPriority ? array.length : 0;
     return allocation;
   }
 }

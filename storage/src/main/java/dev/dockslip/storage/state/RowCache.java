@@ -51,6 +51,12 @@ public final class RowCache implements RowReader {
   /** The share of the memory that the values of one {@link RowLoad} may take. */
   private static final double MAX_LOAD_SHARE = 0.25;
 
+  /** Changes below this share of the memory displace too little to be worth a checkpoint. */
+  private static final double MIN_DISPLACING_SHARE = 1.0 / 8;
+
+  /** Without a margin, each evicted slab would delay the next checkpoint, and so evict another. */
+  private static final double PRIORITY_MARGIN = 1.25;
+
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
 
   private final PartitionStore store;
@@ -109,6 +115,25 @@ public final class RowCache implements RowReader {
     PointRow row = pointRows.findRow(hasher.hashKey(key), key);
     if (row == null || row.isTombstone()) {
       return ByteBuffer.wrap(Objects.requireNonNullElse(get(key), new byte[0]));
+    }
+    copiedBytes += row.valueLength();
+    return ByteBuffer.wrap(row.buffer(), row.getValueOffset(), row.valueLength());
+  }
+
+  /**
+   * Like {@link #viewPointRow}, but the caller may change the value's bytes, and the row counts as
+   * changed.
+   */
+  public ByteBuffer editPointRow(byte[] key) {
+    int hash = hasher.hashKey(key);
+    PointRow row = pointRows.findWritableRow(hash, key);
+    if (row == null) {
+      byte[] value = getPointRow(key);
+      if (value == null) {
+        return ByteBuffer.allocate(0);
+      }
+      put(key, value);
+      row = Objects.requireNonNull(pointRows.findWritableRow(hash, key));
     }
     copiedBytes += row.valueLength();
     return ByteBuffer.wrap(row.buffer(), row.getValueOffset(), row.valueLength());
@@ -264,6 +289,17 @@ public final class RowCache implements RowReader {
   /** Returns whether eviction can no longer keep enough memory free without a checkpoint. */
   public boolean isShortOfMemory() {
     return getUsedBytes() > maxBytes - getReservedBytes() / 2;
+  }
+
+  /**
+   * Returns whether the active changes need a checkpoint, so that they displace no priority rows.
+   * Changed rows cannot be evicted, and as many again may change while they are written.
+   */
+  public boolean displacesPriorityRows() {
+    long otherBytes = getActiveBytes() - pointRows.getChangedPriorityBytes();
+    double keptBytes = getReservedBytes() + PRIORITY_MARGIN * pointRows.getPriorityBytes();
+    return otherBytes >= MIN_DISPLACING_SHARE * maxBytes
+        && otherBytes >= (maxBytes - keptBytes) / 2;
   }
 
   /** Returns whether the active changes need a checkpoint, so that their tombstones can go. */

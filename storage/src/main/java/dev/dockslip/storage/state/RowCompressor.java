@@ -28,11 +28,8 @@ final class RowCompressor {
   private static final int TABLE_BITS = 13;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /**
-   * The distance between probes, and the shortest match. Shorter ones save a quarter more space,
-   * for several times the CPU.
-   */
-  private static final int STEP_BYTES = 16;
+  /** The distance between probes, and the shortest match. See journal/follower-path.md. */
+  private static final int STEP_BYTES = Long.BYTES;
 
   private final byte[] dictionary = new byte[MAX_DICTIONARY_BYTES];
   private final short[] offsetsByHash = new short[1 << TABLE_BITS];

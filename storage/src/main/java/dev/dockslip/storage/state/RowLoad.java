@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Reads of point rows that a {@link RowCache} lacks, for other threads than the cache's. */
+/** Reads of point rows that a {@link RowCache} lacks, which any threads may perform. */
 public final class RowLoad {
   final List<byte[]> keys;
   final byte[] @Nullable [] values;
@@ -30,6 +30,10 @@ public final class RowLoad {
     values = new byte[keys.size()][];
     isRetained = new boolean[keys.size()];
     remainingBytes = new AtomicLong(maxBytes);
+  }
+
+  public int getRowCount() {
+    return keys.size();
   }
 
   /** Returns whether a row is left for {@link #readNextRow}. Thread-safe. */

@@ -74,6 +74,11 @@ final class SegmentUsage {
     return selected;
   }
 
+  static boolean isSmall(int rowCount, long totalRowBytes) {
+    return totalRowBytes < RowSegment.MAX_BYTES * SMALL_SEGMENT_SHARE
+        && rowCount < RowSegment.MAX_ROW_COUNT * SMALL_SEGMENT_SHARE;
+  }
+
   static long sumLiveBytes(List<SegmentUsage> segments) {
     return segments.stream().mapToLong(SegmentUsage::getLiveBytes).sum();
   }
@@ -128,7 +133,6 @@ final class SegmentUsage {
   }
 
   private boolean isSmall() {
-    return segment.getTotalRowBytes() < RowSegment.MAX_BYTES * SMALL_SEGMENT_SHARE
-        && segment.getRowCount() < RowSegment.MAX_ROW_COUNT * SMALL_SEGMENT_SHARE;
+    return isSmall(segment.getRowCount(), segment.getTotalRowBytes());
   }
 }

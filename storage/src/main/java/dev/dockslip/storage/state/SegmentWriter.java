@@ -27,6 +27,10 @@ final class SegmentWriter {
     return rowCount;
   }
 
+  boolean isSmall() {
+    return SegmentUsage.isSmall(rowCount, totalRowBytes);
+  }
+
   boolean isFull() {
     return rowCount == RowSegment.MAX_ROW_COUNT || totalRowBytes >= RowSegment.MAX_BYTES;
   }

@@ -282,6 +282,26 @@ final class PointRowStoreTest {
     assertThat(database.list()).contains(tableFiles);
   }
 
+  @Test
+  void rewritingAllPriorityRowsLeavesTheSegmentOfTheOthers() throws IOException {
+    RowCache cache = new RowCache(partition, Long.MAX_VALUE, key -> key[1] == 'p');
+    List<Path> previousSegments = List.of();
+    for (int index = 1; index <= 2; index++) {
+      previousSegments = listSegments();
+      for (int rowIndex = 0; rowIndex < RowSegment.MAX_ROW_COUNT / 8; rowIndex++) {
+        cache.put(toBytes(POINT + "p" + rowIndex), toBytes("value " + index));
+        if (index == 1) {
+          cache.put(toBytes(POINT + "o" + rowIndex), toBytes("value"));
+        }
+      }
+      partition.writeCheckpoint(new Checkpoint(index, 1), cache.freezeChanges());
+      cache.releaseFrozenChanges();
+    }
+
+    assertThat(previousSegments).hasSize(2);
+    assertThat(listSegments()).hasSize(2).filteredOn(previousSegments::contains).hasSize(1);
+  }
+
   private static List<File> listOpenFiles() throws IOException {
     List<File> files = new ArrayList<>();
     for (File descriptor : new File("/proc/self/fd").listFiles()) {

@@ -119,6 +119,26 @@ final class RowCacheBoundTest {
     }
   }
 
+  @Test
+  void timelyCheckpointsKeepPriorityRowsDuringABurstOfOtherRows() {
+    RowCache weighted = new RowCache(store, 1 << 20, key -> key[1] != 'x');
+    List<String> priorityKeys = IntStream.range(0, 550).mapToObj(index -> POINT + index).toList();
+    priorityKeys.forEach(key -> weighted.put(toBytes(key), toBytes(VALUE)));
+    assertThat(weighted.displacesPriorityRows()).isFalse();
+    RowChanges changes = weighted.freezeChanges();
+    for (int index = 1; index <= 1000; index++) {
+      if (index == 1 || weighted.displacesPriorityRows()) {
+        store.writeCheckpoint(new Checkpoint(index, 1), changes);
+        weighted.releaseFrozenChanges();
+        changes = weighted.freezeChanges();
+      }
+      weighted.put(toBytes(POINT + "x" + index), toBytes(VALUE));
+    }
+
+    assertThat(weighted.getUsedBytes()).isLessThanOrEqualTo(1 << 20);
+    assertThat(weighted.createLoad(priorityKeys.stream().map(TestRows::toBytes).toList())).isNull();
+  }
+
   private void putRows() {
     KEYS.forEach(key -> cache.put(toBytes(key), toBytes(VALUE)));
   }

@@ -38,6 +38,19 @@ final class ScanCacheTest {
   }
 
   @Test
+  void readAheadGrowsForAReaderThatContinues() {
+    for (int index = 0; index < KEY_COUNT; index++) {
+      rows.put(createKey(index), "");
+    }
+    writeRows(store, 1, rows);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      checkScan(index, 2);
+    }
+
+    assertThat(storeScanCount).isLessThanOrEqualTo(4);
+  }
+
+  @Test
   void scansInAnyOrderMatchTheStore() {
     SplittableRandom random = new SplittableRandom(1);
     for (int index = 0; index < KEY_COUNT; index += random.nextInt(1, 4)) {

@@ -65,11 +65,11 @@ class CostBudgetTest extends SimulatedScenario {
       textBlock =
           """
           # workload | keys | fsyncs, checkpoints, row writes, log KiB, peer KiB, client KiB, latency ms
-          state | 2000 | 32294 101 85916 18751 7081 3610 67005
+          state | 2000 | 32291 108 91967 18776 7091 3612 66739
           hot-key | 1 | 13743 29 9076 12387 4734 3128 62545
           postponed-timer | 2000 | 32255 107 96892 19044 7285 3611 67014
-          fired-timer | 20000 | 32741 137 300712 22443 9329 4334 77083
-          message | 2000 | 34714 221 192652 30879 14702 4404 88671
+          fired-timer | 20000 | 33736 147 327000 22991 9572 4377 70208
+          message | 2000 | 34532 220 203445 31233 14873 4405 88501
           call | 2000 | 34478 295 133299 38739 19929 3707 230915
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {

@@ -1,0 +1,87 @@
+# The followers' path
+
+## Problem
+
+`fleet` with 4 million keys took about 22 µs per event, and twice the rate needs 15. This file covers the work that three replicas
+repeat, or that runs in the background. The table has the shares of a saturated run of `7d377795`, scaled to 22 µs. Other work overloaded that
+machine, so the run reached only 127,000 events/s, with a firing per 13 events. That overstates timers and all fixed costs.
+
+| stage | µs per event | floor |
+| --- | --- | --- |
+| Followers: decompression and parsing | 0.36 | 0.35 |
+| Followers: finding, prefetching and patching point rows | 1.31 | 0.33 |
+| Followers: ordered rows | 0.79 | |
+| Leader: ordered rows, and RocksDB's iterators | 1.24 | |
+| Reads in advance, with their threads' wake-ups | 1.44 | 0.5 for all reads |
+| Handlers' reads | 0.36 | |
+| Checkpoints, before any compaction | 0.82 | 1.4 with compaction |
+| Log | 1.03 | |
+| Garbage collection | 1.23; 0.41 in another run | |
+
+An event causes 0.42 changes of ordered rows, and each took about 1 µs on each replica.
+
+## Method
+
+`FollowerReplay` applies the recorded log of one partition to a real store. The variants ran side by side on a
+busy machine, whose speed varied by a fifth. So the table divides each stage by the decoding of the same run, which hardly changed and took about 250 ns.
+
+## Changes
+
+| change, with those above it | apply ÷ decode, two runs | checkpoint bytes per record |
+| --- | --- | --- |
+| None | 4.52, 4.56 | 129 |
+| `PageDirectory` instead of a `TreeMap` of pages; no array before a page's first large value | 4.24, 4.27 | |
+| Patches change the cached row in place, a word at a time; rows are prefetched in a loop of their own | 3.86, 4.01 | |
+| One table of ordered rows per tag | 3.61, 3.68 | |
+| Main rows get segments of their own | | 114 |
+| Rows are compressed with matches of 8 bytes instead of 16 | | 103 |
+
+- **In place.** A patch runs in the slab up to its first hunk that changes a length, and the rest takes the copying path. Moving the row's tail at each such
+  hunk would be quadratic.
+- **Own segments.** A bulk load mixed main rows with values that never change. Their dead bytes stayed, and used up half of what the
+  collection tolerates, so it copied young segments.
+- **Shorter matches** cost less than we could measure in the replay. In a cluster's profile, the compressor rose from about 0.15 to 0.35 µs. We kept
+  them, because disks saturate before the CPUs do on the machines that we tried.
+
+These changes act outside the replay:
+
+| change | effect |
+| --- | --- |
+| Small loads run on the worker until a read waits for the disk (`RowLoader`) | Idle scan threads fell from 0.30 and 0.46 µs to 0.14. The simulator's `fired-timer` has 9% less latency |
+| The read-ahead of an index doubles up to 16 KiB | RocksDB's iterators fell from 0.29 to 0.06 µs, in a run with a quarter of the firings |
+
+### A bulk load evicted the main rows
+
+The cluster made 0.26 reads in advance per event, by our estimate from its profile, where bundles explain 0.07. The replay had no such misses until its
+checkpoints took time. Changed rows cannot be evicted, and the active and the frozen ones could each take half of the memory. The preload's large values therefore
+displaced most main rows, which returned one read at a time.
+
+A checkpoint now starts once the other changed rows fill half of the memory that main rows leave, but at least an eighth of it. These are the reads of main rows per record, in
+consecutive checkpoint intervals after the preload:
+
+| | a checkpoint lasts for | reads |
+| --- | --- | --- |
+| Before | 27 MB of log | 0.18, 0.04, 0.02 |
+| After | 27 MB | 0.12, 0.02, 0.01 |
+| After | 18 MB | 0.03, 0.008, 0.005 |
+| After | 9 MB | 0.002, 0.004, 0.004 |
+
+The first version had no margin for the main rows, and still lost half of them in a unit test: each evicted slab raised the threshold. We had blamed the slabs' age,
+which counts slabs instead of bytes; counting bytes changed nothing.
+
+The rule helps only while checkpoints keep up. Stalling the input for the cache's sake was not tried.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| A buffer of 64 KiB of writes per table, applied at the next read | 3.39 and 3.58 against 3.61 and 3.68: about 40 ns. We had expected a batch to share its cache misses, but 200 producers' checksums go to 200 pages. Not kept |
+| Pages of 32 rows | 3.86 and 3.95 against 3.86 and 4.01 |
+| No search for matches | 112 bytes against 114, so matches of 16 bytes had saved nothing on main rows |
+
+| not built | reason |
+| --- | --- |
+| Followers collect ordered rows unsorted until the checkpoint | A new leader would first sort up to 250,000 changes per partition, about 0.1 s |
+| Followers change a bundle without reading it | The checkpoint or the leader would need the same read |
+| Followers skip the records' descriptions, which are 45% of an entry | In a block of their own, emits lose their matches with the events |
+| Zstandard for the log | An estimated 2 µs for 240 disk bytes |
