@@ -82,6 +82,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Containing inputs that kill a JVM](containment.md)
 - [Deployments and rate limits](deployments.md)
 - [State fields that another version has added](added-fields.md)
+- [Spans](tracing.md)
 - [REST services](rest-services.md)
 - [Journal reads, replay and the test kit](replay.md)
 

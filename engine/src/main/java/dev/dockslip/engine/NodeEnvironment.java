@@ -5,6 +5,7 @@ import dev.dockslip.engine.partition.PartitionEnvironment;
 import dev.dockslip.engine.spi.ApplicationStore;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -49,10 +50,11 @@ public record NodeEnvironment(
     Supplier<Set<Shortage>> shortages,
     LongSupplier maxRowBytes,
     Supplier<Optional<Response.DiskUsage>> diskUsage,
+    InvocationTracer tracer,
     @Nullable LogArchive archive,
     Consumer<Throwable> fatalErrorHandler)
     implements PartitionEnvironment {
-  /** Creates an environment that does not measure {@code diskUsage}. */
+  /** Creates an environment that does not measure {@code diskUsage}, and records no spans. */
   public NodeEnvironment(
       EventLoop eventLoop,
       Network network,
@@ -84,6 +86,7 @@ public record NodeEnvironment(
         shortages,
         maxRowBytes,
         Optional::empty,
+        InvocationTracer.OFF,
         archive,
         fatalErrorHandler);
   }

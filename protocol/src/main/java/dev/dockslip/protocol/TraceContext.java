@@ -4,8 +4,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The W3C Trace Context of an input. It is stored with the input, and passed unchanged to the
- * calls, messages and emits that result from it.
+ * The W3C Trace Context of an input. It is stored with the input, and passed to the calls, messages
+ * and emits that result from it.
  *
  * @param tracestate empty if there is none
  */
@@ -37,6 +37,10 @@ public record TraceContext(String traceparent, String tracestate) {
       throw new IllegalArgumentException(
           "tracestate must be at most " + MAX_LENGTH + " printable ASCII characters");
     }
+  }
+
+  public static TraceContext createSampled(String traceId, String spanId, String tracestate) {
+    return new TraceContext("00-" + traceId + "-" + spanId + "-01", tracestate);
   }
 
   /** Parses received headers. As the specification requires, invalid ones are ignored. */
@@ -76,5 +80,14 @@ public record TraceContext(String traceparent, String tracestate) {
   /** Returns the 32 hexadecimal digits that identify the trace. */
   public String extractTraceId() {
     return traceparent.substring(3, 35);
+  }
+
+  /** Returns the 16 hexadecimal digits that identify the parent span. */
+  public String extractSpanId() {
+    return traceparent.substring(36, 52);
+  }
+
+  public boolean isSampled() {
+    return (Character.digit(traceparent.charAt(54), 16) & 1) != 0;
   }
 }

@@ -14,6 +14,7 @@ import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.ServiceBindings;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
@@ -27,6 +28,7 @@ import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
 import dev.dockslip.server.security.NodeSecurity;
 import dev.dockslip.server.startup.WarmUp;
+import dev.dockslip.server.tracing.SpanExport;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.RocksDbStateStore;
@@ -301,6 +303,7 @@ public final class DockslipServer implements AutoCloseable {
 
     LongSupplier wallClockNanos =
         () -> ChronoUnit.NANOS.between(Instant.EPOCH, wallClock.instant());
+    SpanExport spans = startSpanExport();
     return new NodeEnvironment(
         eventLoop,
         network,
@@ -311,14 +314,26 @@ public final class DockslipServer implements AutoCloseable {
         backgroundExecutor,
         startThreadPool("scan", SCAN_THREAD_COUNT),
         scheduler,
-        serviceTransport,
+        spans == null ? serviceTransport : spans.traceAttempts(serviceTransport),
         new JarStore(
             configuration, application, serviceTransport, client, startThreadPool("jars", 1)),
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
         diskUsageSampler::getDiskUsage,
+        spans == null ? InvocationTracer.OFF : spans.createInvocationTracer(),
         openArchive(wallClockNanos),
         this::haltAfterFatalError);
+  }
+
+  private @Nullable SpanExport startSpanExport() {
+    if (configuration.tracing() == null) {
+      return null;
+    }
+    SpanExport spans =
+        new SpanExport(
+            configuration.tracing(), configuration.placement().clusterId(), configuration.nodeId());
+    closeActions.push(spans);
+    return spans;
   }
 
   private @Nullable LogArchive openArchive(LongSupplier wallClockNanos) {

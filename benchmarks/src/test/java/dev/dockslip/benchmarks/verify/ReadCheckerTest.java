@@ -74,6 +74,7 @@ class ReadCheckerTest {
         List.of(),
         List.of(),
         List.of(),
-        null);
+        null,
+        "");
   }
 }

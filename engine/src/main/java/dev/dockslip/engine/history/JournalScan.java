@@ -3,6 +3,7 @@ package dev.dockslip.engine.history;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -35,6 +36,7 @@ public final class JournalScan implements LogScan {
   private final JournalPosition scanStart;
 
   private final JournalPosition pageStart;
+  private final InvocationTracer tracer;
   private final int limit;
   private final boolean isForReplay;
   private final long firstInvocationTime;
@@ -53,7 +55,9 @@ public final class JournalScan implements LogScan {
       Request.ReadJournal request,
       long firstInvocationTime,
       RecentRecordIndex recentRecords,
-      HistoryCache historyCache) {
+      HistoryCache historyCache,
+      InvocationTracer tracer) {
+    this.tracer = tracer;
     this.recentRecords = recentRecords;
     this.historyCache = historyCache;
     this.firstInvocationTime = firstInvocationTime;
@@ -212,7 +216,8 @@ public final class JournalScan implements LogScan {
     List<JournalRecord> described = new ArrayList<>();
     StoredRecord previous = next == null ? null : next.firstRecord();
     for (StoredRecord record : records.reversed()) {
-      described.add(record.describe(keyId, previous));
+      String traceId = StoredRecord.describeTrace(tracer.deriveContext(keyId, record.invocation()));
+      described.add(record.describe(keyId, previous).withTraceId(traceId));
       previous = record;
     }
     return new Response.JournalPage(described.reversed(), token, isTruncated);

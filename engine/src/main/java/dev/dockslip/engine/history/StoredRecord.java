@@ -15,6 +15,7 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -126,7 +127,8 @@ public record StoredRecord(
             .sorted(Comparator.comparing(JournalRecord.KeyMessage::key))
             .toList(),
         calls,
-        effects.reply);
+        effects.reply,
+        describeTrace(invocation.trigger().traceContext()));
   }
 
   /** See {@link Response.KeyState#openInvocation}. */
@@ -147,7 +149,12 @@ public record StoredRecord(
             .filter(call -> !call.isOpen())
             .map(call -> describeCall(call.request(), call.result()))
             .toList(),
-        /* reply= */ null);
+        /* reply= */ null,
+        describeTrace(invocation.trigger().traceContext()));
+  }
+
+  static String describeTrace(@Nullable TraceContext context) {
+    return context == null ? "" : context.extractTraceId();
   }
 
   private static JournalRecord.Trigger describeTrigger(Invocation invocation) {

@@ -20,6 +20,7 @@ import dev.dockslip.engine.message.MessageSender;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
@@ -59,6 +60,7 @@ public final class InvocationRecorder {
   private final RecentRecordIndex recentRecords;
   private final IdleExpiry idleExpiry;
   private final InvocationCounter counter;
+  private final InvocationTracer tracer;
   private final CallIdGuard callIdGuard;
   private final UnboundedWaitWarnings waitWarnings = new UnboundedWaitWarnings();
   private final Queue<Execution> succeededRuns = new ArrayDeque<>();
@@ -90,6 +92,7 @@ public final class InvocationRecorder {
     this.recentRecords = recentRecords;
     this.idleExpiry = idleExpiry;
     counter = new InvocationCounter(context);
+    tracer = context.host().getTracer();
     callIdGuard = new CallIdGuard(journal);
   }
 
@@ -193,6 +196,12 @@ public final class InvocationRecorder {
     deadLetters.add(row.id, invocation, error);
     KeyId keyId = row.id;
     counter.countDeadLetter();
+    tracer.exportAfterCommit(
+        journal,
+        keyId,
+        invocation,
+        tracer.deriveContext(keyId, invocation),
+        /* isDeadLetter= */ true);
     journal.afterCommit(
         () ->
             KeyLogging.addInvocation(LOGGER.atDebug(), keyId, invocation)
@@ -218,7 +227,7 @@ public final class InvocationRecorder {
 
   private void recordSuccess(Execution run, Effects effects) {
     Invocation invocation = run.invocation;
-    TraceContext traceContext = invocation.trigger().traceContext();
+    TraceContext traceContext = tracer.deriveContext(run.keyId, invocation);
     KeyRow row = run.row;
     if (run.isDetached) {
       // The inbox may have grown meanwhile. Only this run can have changed the data.
@@ -234,7 +243,9 @@ public final class InvocationRecorder {
               new Emit(
                   run.getKeyType(), run.getKey(), invocation.id(), emit.payload(), traceContext));
     }
-    messageSender.sendMessages(row, invocation, effects.messages);
+    messageSender.sendMessages(row, invocation, effects.messages, traceContext);
+    tracer.exportAfterCommit(
+        journal, run.keyId, invocation, traceContext, /* isDeadLetter= */ false);
     for (CallRequest request : effects.asyncCalls) {
       calls.add(
           run,
@@ -275,7 +286,7 @@ public final class InvocationRecorder {
         /* isAsync= */ false,
         maxWait,
         isBacklog(run.invocation),
-        run.getTraceContext());
+        tracer.deriveContext(run.keyId, run.invocation));
     keys.save(row);
   }
 

@@ -17,6 +17,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.timer.TimeIndex;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Request;
@@ -93,14 +94,16 @@ public final class KeyQueries {
     return new Response.MapEntries(page, data.hasMapEntriesAfter(request.mapName(), page));
   }
 
-  public LogScan createJournalScan(KeyId keyId, Request.ReadJournal request) {
+  public LogScan createJournalScan(
+      KeyId keyId, Request.ReadJournal request, InvocationTracer tracer) {
     recentRecords.publishRecords();
     return new JournalScan(
         keys.load(keyId),
         request,
         journal.getHeader().firstInvocationTime,
         recentRecords,
-        historyCache);
+        historyCache,
+        tracer);
   }
 
   public Response.Failures listFailures(Request.ListFailures request) {

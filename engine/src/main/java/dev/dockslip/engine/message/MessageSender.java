@@ -12,11 +12,13 @@ import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.Emit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +55,11 @@ public final class MessageSender {
   }
 
   /** The caller must save {@code row} afterwards. */
-  public void sendMessages(KeyRow row, Invocation invocation, List<Effects.KeyMessage> messages) {
+  public void sendMessages(
+      KeyRow row,
+      Invocation invocation,
+      List<Effects.KeyMessage> messages,
+      @Nullable TraceContext traceContext) {
     if (messages.isEmpty()) {
       return;
     }
@@ -63,11 +69,7 @@ public final class MessageSender {
           streams.getOutbox(context.placement().findFoundingPartition(message.key()).id());
       Emit emit =
           new Emit(
-              message.keyType(),
-              message.key(),
-              invocation.id(),
-              message.payload(),
-              invocation.trigger().traceContext());
+              message.keyType(), message.key(), invocation.id(), message.payload(), traceContext);
       limitMultiple = Math.max(limitMultiple, outbox.appendMessage(row.id, emit));
     }
     if (limitMultiple > 0) {

@@ -18,6 +18,7 @@ import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.split.SplitHost;
 import dev.dockslip.engine.split.Splits;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -301,6 +302,11 @@ final class Leadership implements LeaderHost {
   @Override
   public EngineMetrics getMetrics() {
     return services.metrics();
+  }
+
+  @Override
+  public InvocationTracer getTracer() {
+    return services.environment().tracer();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.partition;
 
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -21,6 +22,10 @@ public interface PartitionEnvironment {
   }
 
   WorkerScheduler workerScheduler();
+
+  default InvocationTracer tracer() {
+    return InvocationTracer.OFF;
+  }
 
   /** Must stop the node. Called on any thread. */
   Consumer<Throwable> fatalErrorHandler();

@@ -8,6 +8,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
+import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
@@ -108,6 +109,10 @@ public interface LeaderHost extends CallOwner {
   }
 
   EngineMetrics getMetrics();
+
+  default InvocationTracer getTracer() {
+    return InvocationTracer.OFF;
+  }
 
   BackgroundBudget getBackgroundBudget();
 

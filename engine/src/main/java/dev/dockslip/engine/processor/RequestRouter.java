@@ -123,7 +123,9 @@ final class RequestRouter {
             readReserve.answerRead(
                 caller, read, () -> queries.readMapEntries(getKeyId(read), read));
         case Request.ReadJournal read ->
-            scans.addScan(caller, () -> queries.createJournalScan(getKeyId(read), read));
+            scans.addScan(
+                caller,
+                () -> queries.createJournalScan(getKeyId(read), read, context.host().getTracer()));
         case Request.ListRecentKeys list ->
             scans.addScan(
                 caller,

@@ -97,7 +97,8 @@ final class JournalFormats {
             (emit, target) -> target.writeString(emit.output()).writeBytes(emit.payload()))
         .writeList(record.messages(), JournalFormats::writeMessage)
         .writeList(record.calls(), JournalFormats::writeCall)
-        .writeNullableBytes(record.reply());
+        .writeNullableBytes(record.reply())
+        .writeString(record.traceId());
   }
 
   static JournalRecord readRecord(ByteReader reader) {
@@ -114,7 +115,8 @@ final class JournalFormats {
         reader.readList(source -> new OutputValue(source.readString(), source.readBytes())),
         reader.readList(JournalFormats::readMessage),
         reader.readList(JournalFormats::readCall),
-        reader.readNullableBytes());
+        reader.readNullableBytes(),
+        reader.readString());
   }
 
   private static void writeTrigger(JournalRecord.Trigger trigger, ByteWriter writer) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param timerChanges without the removal of the timer that fired
  * @param emits grouped by output
  * @param calls the synchronous calls in order, and then the asynchronous ones
+ * @param traceId empty if the invocation belongs to no trace
  */
 public record JournalRecord(
     long invocationId,
@@ -30,7 +31,26 @@ public record JournalRecord(
     List<OutputValue> emits,
     List<KeyMessage> messages,
     List<Call> calls,
-    byte @Nullable [] reply) {
+    byte @Nullable [] reply,
+    String traceId) {
+
+  public JournalRecord withTraceId(String newTraceId) {
+    return new JournalRecord(
+        invocationId,
+        timeMillis,
+        trigger,
+        failedRunCount,
+        redriven,
+        error,
+        previousStateKnown,
+        stateChanges,
+        timerChanges,
+        emits,
+        messages,
+        calls,
+        reply,
+        newTraceId);
+  }
 
   /** Returns this record with other changes of state and timers. */
   public JournalRecord withChanges(
@@ -48,7 +68,8 @@ public record JournalRecord(
         emits,
         messages,
         calls,
-        reply);
+        reply,
+        traceId);
   }
 
   /** The input of an invocation. */

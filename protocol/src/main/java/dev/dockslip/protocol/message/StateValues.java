@@ -54,7 +54,8 @@ public final class StateValues {
         record.emits(),
         record.messages(),
         record.calls(),
-        record.reply());
+        record.reply(),
+        record.traceId());
   }
 
   private static StateChange convertChange(StateChange change, UnaryOperator<byte[]> conversion) {

@@ -7,6 +7,7 @@ import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.SplitSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.tracing.TracingSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ final class ConfigurationParser {
                 reader.readBytes("limits.row-index", 1, memoryDefaults.getRowIndexBytes()),
                 /* isPurged= */ erasureDeadline != null),
             ArchiveSettings.parseSettings(reader, baseDirectory, erasureDeadline),
+            TracingSettings.parseSettings(reader),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             parseWorkerThreadCount());
     reader.checkAllRead();

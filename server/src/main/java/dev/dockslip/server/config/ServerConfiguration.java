@@ -9,6 +9,7 @@ import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.security.SecuritySettings;
+import dev.dockslip.server.tracing.TracingSettings;
 import dev.dockslip.storage.log.WriteAheadLog;
 import dev.dockslip.storage.state.StateStoreSettings;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param placement the founding placement or, for a node with seeds, an empty one
  * @param security null for a node without TLS and tokens, which listens on loopback only
  * @param archive null for a node that uploads no backup
+ * @param tracing null for a node that records no spans
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  */
@@ -36,6 +38,7 @@ public record ServerConfiguration(
     WriteAheadLog.Settings logSettings,
     StateStoreSettings stateSettings,
     @Nullable ArchiveSettings archive,
+    @Nullable TracingSettings tracing,
     long minFreeDiskBytes,
     int workerThreadCount) {
 

@@ -47,6 +47,9 @@ public final class JournalJson {
     json.put("failed_run_count", record.failedRunCount())
         .put("redriven", record.redriven())
         .put("previous_state_known", record.previousStateKnown());
+    if (!record.traceId().isEmpty()) {
+      json.put("trace_id", record.traceId());
+    }
     if (!record.error().isEmpty()) {
       json.put("error", record.error());
     }

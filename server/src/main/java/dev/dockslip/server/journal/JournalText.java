@@ -16,6 +16,9 @@ public final class JournalText {
   /** Returns a line for the input, and an indented one for each effect. */
   public static List<String> formatRecord(JournalRecord record) {
     List<String> details = new ArrayList<>();
+    if (!record.traceId().isEmpty()) {
+      details.add("trace " + record.traceId());
+    }
     if (record.redriven()) {
       details.add("redriven from the dead letters");
     }

@@ -1,0 +1,5 @@
+/** Exports spans through the OpenTelemetry SDK. */
+@NullMarked
+package dev.dockslip.server.tracing;
+
+import org.jspecify.annotations.NullMarked;
