@@ -17,7 +17,10 @@ The firing is an invocation with a record, because the journal undoes patches an
 A first version decided in the handler's context, so the trigger had to carry the decision for replays. It also deleted a key that an operator had just repaired,
 since the timer fired before the waiting inputs. Now the leader decides when it writes the record, and any waiting input keeps the key. A deleted key has no journal, so a replay only sees firings that did nothing.
 
-The timer's payload is the timeout with which it was set. Without it, raising the timeout would not save the keys that are already idle.
+Review found a loss in the first landed version: it ignored the firing's input watermark, so a lagging source's events ran on wiped keys. Handlers guard their own timers, but no handler runs here.
+A key now expires only once the watermark has passed its deadline. Comparing with the due time of each retry instead would keep keys for ever behind a source that always lags a little.
+
+The timer's payload gives the time of the key's last use. Without it, raising the timeout would not save the keys that are already idle.
 A new timeout needs no scan of its own, because a broadcast does that job.
 
 ## Dead letters' emits

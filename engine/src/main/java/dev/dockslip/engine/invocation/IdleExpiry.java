@@ -3,6 +3,7 @@ package dev.dockslip.engine.invocation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.engine.call.CallQueries;
+import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
@@ -16,17 +17,21 @@ import java.util.Map;
  * journal/idle-expiry.md.
  */
 public final class IdleExpiry {
-  /** The timer's payload is the timeout in milliseconds with which it was set. */
+  /** The timer's payload is the time from the key's last use to its due time, in milliseconds. */
   static final String TIMER_NAME = "@idle-timeout";
+
+  private static final int RETRIES_PER_TIMEOUT = 8;
 
   private record Timeout(long millis, byte[] payload) {}
 
   private final LeaderClock clock;
+  private final PartitionHeader header;
   private final CallQueries calls;
   private final Map<String, Timeout> timeoutsByKeyType = new HashMap<>();
 
   public IdleExpiry(LeaderContext context, CallQueries calls) {
     clock = context.clock();
+    header = context.journal().getHeader();
     this.calls = calls;
     context
         .application()
@@ -39,7 +44,7 @@ public final class IdleExpiry {
                     .ifPresent(
                         millis ->
                             timeoutsByKeyType.put(
-                                name, new Timeout(millis, Long.toString(millis).getBytes(UTF_8)))));
+                                name, new Timeout(millis, encodeMillis(millis)))));
   }
 
   /** Deletes the key of a finished invocation, or restarts its timeout, within that record. */
@@ -49,20 +54,37 @@ public final class IdleExpiry {
     if (timeout == null || row.lastRecordIndex == 0) {
       return;
     }
-    long dueTime = clock.getTime() + clock.getUncertainty() + timeout.millis();
     if (trigger instanceof Trigger.Timer timer
         && timer.name().equals(TIMER_NAME)
         && isUnused(row)) {
-      // A deployment may have raised the timeout since the timer was set.
-      dueTime =
-          timer.dueTime() - Long.parseLong(new String(timer.payload(), UTF_8)) + timeout.millis();
-      if (dueTime <= timer.dueTime()) {
-        row.data.clear();
-        row.clearJournal();
-        return;
-      }
+      expireKey(row, timer, timeout.millis());
+    } else {
+      long dueTime = clock.getTime() + clock.getUncertainty() + timeout.millis();
+      row.data.setTimer(new Trigger.Timer(TIMER_NAME, dueTime, timeout.payload()));
     }
-    row.data.setTimer(new Trigger.Timer(TIMER_NAME, dueTime, timeout.payload()));
+  }
+
+  /**
+   * Deletes the key once all input from before its deadline has run, or else checks again later.
+   */
+  private void expireKey(KeyRow row, Trigger.Timer timer, long timeoutMillis) {
+    long lastUseTime = timer.dueTime() - Long.parseLong(new String(timer.payload(), UTF_8));
+    // A deployment may have changed the timeout since the timer was set.
+    long deadline = lastUseTime + timeoutMillis;
+    // Until a loss is accepted, producers may still have to resend the key's lost inputs.
+    if (timer.inputWatermark() >= deadline && !header.areCallsSuspended) {
+      row.data.clear();
+      row.clearJournal();
+    } else {
+      long dueTime =
+          Math.max(deadline, clock.getTime() + Math.ceilDiv(timeoutMillis, RETRIES_PER_TIMEOUT));
+      row.data.setTimer(
+          new Trigger.Timer(TIMER_NAME, dueTime, encodeMillis(dueTime - lastUseTime)));
+    }
+  }
+
+  private static byte[] encodeMillis(long millis) {
+    return Long.toString(millis).getBytes(UTF_8);
   }
 
   private boolean isUnused(KeyRow row) {

@@ -12,11 +12,13 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.TerminalException;
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.EmitPage;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.client.KeyQuery;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.message.JournalRecord;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,9 +78,14 @@ final class IdleExpiryTest extends KeySetScenario {
     createNames("idle", 30).forEach(key -> processSession(key, "attribute"));
     processEvent("other type", "create");
 
-    for (int round = 0; round < 8; round++) {
+    // The input watermark stays behind for over a minute after the restore.
+    int round = 0;
+    for (; round < 8 || countKeys(ALL_SESSIONS) > activeKeys.size(); round++) {
+      assertThat(round).as("rounds until the idle keys have expired").isLessThan(60);
       activeKeys.forEach(key -> processSession(key, "ping"));
-      scheduleRandomFault();
+      if (round < 8) {
+        scheduleRandomFault();
+      }
       runFor(Duration.ofSeconds(2));
       if (round == 0) {
         assertThat(countKeys(ALL_SESSIONS)).isEqualTo(40);
@@ -88,7 +95,9 @@ final class IdleExpiryTest extends KeySetScenario {
     }
 
     assertThat(listKeys(ALL_SESSIONS)).containsExactlyInAnyOrderElementsOf(activeKeys);
-    activeKeys.forEach(key -> assertThat(readSessionCount(key)).isEqualTo(9));
+    for (String key : activeKeys) {
+      assertThat(readSessionCount(key)).isEqualTo(round + 1);
+    }
     assertThat(countKeys(ALL_SESSIONS.where("event = attribute"))).isZero();
     runFor(TIMEOUT.plusSeconds(5));
     assertThat(listKeys(ALL_SESSIONS)).isEmpty();
@@ -121,6 +130,36 @@ final class IdleExpiryTest extends KeySetScenario {
         .flatMap(JournalRecord::timerChanges)
         .map(JournalRecord.TimerChange::name)
         .containsExactly("reminder");
+  }
+
+  @Test
+  void keyStaysWhileALaggingSourceMayHoldItsEvents() {
+    startCluster();
+    Stream.of("late", "idle").forEach(key -> processSession(key, "ping"));
+    producer.setSourceTime(getTrueTime());
+
+    runFor(TIMEOUT.multipliedBy(3));
+    processSession("late", "ping");
+
+    assertThat(readSessionCount("late")).isEqualTo(2);
+    assertThat(readSessionCount("idle")).isEqualTo(1);
+    // A source that always lags a little does not keep a key for good.
+    producer.setSourceTime(getTrueTime().minusSeconds(5));
+    pollUntil("the idle key has expired", () -> readSessionCount("idle") == 0);
+  }
+
+  @Test
+  void keyStaysAfterARestoreUntilItsLossIsAccepted() throws IOException {
+    startCluster();
+    processSession("key", "ping");
+    runFor(Duration.ofSeconds(3));
+
+    restoreCluster(RestoreTarget.LATEST, /* nodeCount= */ 3);
+    runFor(TIMEOUT.multipliedBy(3));
+
+    assertThat(readSessionCount("key")).isEqualTo(1);
+    enableCalls();
+    pollUntil("the key has expired", () -> readSessionCount("key") == 0);
   }
 
   @Test
