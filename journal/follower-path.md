@@ -22,7 +22,7 @@ An event causes 0.42 changes of ordered rows, and each took about 1 µs on each 
 
 ## Method
 
-`FollowerReplay` applies the recorded log of one partition to a real store. The variants ran side by side on a
+[`FollowerReplay`](../experiments/follower-designs/README.md) applies the recorded log of one partition to a real store. The variants ran side by side on a
 busy machine, whose speed varied by a fifth. So the table divides each stage by the decoding of the same run, which hardly changed and took about 250 ns.
 
 ## Changes
@@ -69,7 +69,32 @@ consecutive checkpoint intervals after the preload:
 The first version had no margin for the main rows, and still lost half of them in a unit test: each evicted slab raised the threshold. We had blamed the slabs' age,
 which counts slabs instead of bytes; counting bytes changed nothing.
 
-The rule helps only while checkpoints keep up. Stalling the input for the cache's sake was not tried.
+That series used a variant of the replay that delays each checkpoint. The rule helps only while checkpoints keep up; stalling the input for the cache's sake was not tried.
+In one cluster, a counter then showed that a node read 1% of its main rows from the store, and all reads in advance fell from about 1.1 to 0.4 µs.
+
+The rule has two costs. The preload writes more checkpoints, so RocksDB's first compaction comes earlier. And once main rows fill 60% of the cache, large values that
+change repeatedly are written up to four times as often. We did not measure the latter.
+
+## Replicas that do not apply
+
+An earlier prototype whose followers discarded their entries had gained up to 4.5 µs, and could not fail over. We measured what complete designs would add, with
+[prototypes](../experiments/follower-designs/README.md) of their parts on the recorded log. The figures are per record and replica, from three checkpoint intervals of 590,000 records.
+
+| design | CPU, µs | peer bytes | work per partition before it can lead |
+| --- | --- | --- | --- |
+| **It applies every entry, and writes its own checkpoints** | 1.5, 1.7, 1.9 | 269 | One tick's entries |
+| It installs the leader's checkpoint files | 0.10, 0.10, 0.11, without indexing them | 269 + 104 | Up to 1.4, 1.2, 1.6 s, with a cold cache |
+| It only logs, and installs a snapshot once per retention of 4 GiB | 1.5 to 1.7, at both ends together | 269 + 310 | Up to twice that, or more |
+| It applies lazily, an interval at a time, without a cache | 2.8, 2.5, 3.3 | 269 | As for checkpoint files |
+
+- **Both followers install checkpoints.** That saves about 3.2 µs of 21. A failover then takes 0.7 s on average, and each survivor has two such partitions. The goal is 300 ms.
+- **Only the third replica does.** That saves 1.6 µs, and a third of the rows' memory, for 19% more peer traffic. It is the best of these, and we did not complete it.
+  Raft elects the replica with the longer log, which is the third about half of the time, so each such failover needs a second election. The replicas would have to share
+  their segments' numbers, live rows and RocksDB files, and start again from a snapshot whenever the sender changes. Splits, restores and repairs all
+  assume that any replica can lead, and the simulator's store has no files.
+- **The third replica only logs.** Its snapshots cost what applying does. Without them, the state has two copies instead of three.
+
+We keep followers that apply.
 
 ## What failed
 
