@@ -26,4 +26,7 @@ An index is per partition, because a global one would need a transaction across 
 
 Reading one partition after another would need no merge, but a round trip and a commit per partition, and a cursor that lists hash ranges after a split.
 
+A history check found a repeated key during a split. The parent's page ended at a row that had moved, whose position tied with the child's entry and then became the cursor.
+On a tie, the range without entries is now read first. Our own seeds had missed it, because their parents deleted the moved rows within milliseconds.
+
 There is no planner and no composite index: the first attribute is scanned, and the others are checked in the main rows.

@@ -49,13 +49,20 @@ final class KeyScanMerge {
     }
   }
 
+  /**
+   * A parent's next position can be that of a moved key. It must be passed before the child's entry
+   * for that key is taken, or else it could become the cursor and repeat the key.
+   */
+  private static final Comparator<Range> RANGE_ORDER =
+      Comparator.comparing(Range::getFirstPosition, Arrays::compareUnsigned)
+          .thenComparing(range -> !range.needsPage());
+
   private final Router router;
   private final int limit;
   private final boolean isCount;
   private final long startNanos;
   private final CompletableFuture<Result> result;
-  private final Queue<Range> ranges =
-      new PriorityQueue<>(Comparator.comparing(Range::getFirstPosition, Arrays::compareUnsigned));
+  private final Queue<Range> ranges = new PriorityQueue<>(RANGE_ORDER);
   private final List<KeyEntry> entries = new ArrayList<>();
   private long count;
   private long byteCount;

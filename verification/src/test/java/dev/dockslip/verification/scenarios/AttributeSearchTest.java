@@ -12,6 +12,7 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
+import dev.dockslip.client.KeyPage;
 import dev.dockslip.client.KeyQuery;
 import dev.dockslip.client.ListedKey;
 import dev.dockslip.client.Outcome;
@@ -96,6 +97,33 @@ final class AttributeSearchTest extends KeySetScenario {
       }
     }
     assertThat(client.getPlacement().partitions()).hasSizeGreaterThan(partitionCount);
+  }
+
+  @Test
+  void searchRepeatsNoKeyWhileTheParentStillStoresMovedRows() {
+    partitionCount = 1;
+    startCluster();
+    List<String> keys = createNames("key", 300);
+    // The parent deletes their rows before it reaches the index.
+    processEvents(createNames("filler", 2000), "create");
+    keys.forEach(
+        key ->
+            awaitResult(
+                producer.submit(LOADS, key, "5 %d 2".formatted(random.nextInt(WEIGHTS.size())))));
+    startSplit(1L << 62);
+    waitUntil("the cutover", () -> client.getPlacement().partitions().size() == 2);
+
+    KeyQuery query = ALL_LOADS.where(WEIGHT, KeyQuery.Comparison.LESS_OR_EQUAL, Long.MAX_VALUE);
+    // A page of a partition has 16 rows, so this one ends with the first row that the parent omits.
+    int limit = 17;
+    List<ListedKey> listed = new ArrayList<>();
+    String cursor = null;
+    do {
+      KeyPage page = readPage(query, cursor, limit);
+      listed.addAll(page.keys());
+      cursor = page.nextCursor();
+    } while (cursor != null);
+    assertThat(getNames(listed)).containsExactlyInAnyOrderElementsOf(keys);
   }
 
   @Test
