@@ -211,9 +211,9 @@ final class PoisonInputs {
     requirePromptProcessing("paused_key", KEY_TYPE, PoisonEvent.of(Action.NONE));
     client.resumeKey(keys.getFirst());
     // The producer completes the oldest as accepted, so only the count shows that they were
-    // applied.
-    PoisonClient.awaitOutcomes(waiting, Outcome.Status.PROCESSED, Outcome.Status.ACCEPTED);
+    // applied. It also shows progress, while the next outcome waits for all of them.
     client.requireEventCount(keys, eventCount);
+    PoisonClient.awaitOutcomes(waiting, Outcome.Status.PROCESSED, Outcome.Status.ACCEPTED);
   }
 
   /** Offers one paused key more than its partition's whole backlog quota. */
