@@ -133,6 +133,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Audit of calls and commands](audit-calls.md)
 - [An independent attempt on the fixes of Kafka, clocks and store repair](audit-phase-1-fixes.md)
 - [The independent check of the redesigns](audit-redesigns.md)
+- [The independent check of splits, key sets and deployments](audit-phase-3.md)
 - [Independent test of values, positions and consumer handovers](audit-values.md)
 - [Bugs found](bugs.md)
 - [Checking the promises on real processes](chaos-testing.md)

@@ -1,0 +1,81 @@
+# The independent check of splits, key sets and deployments
+
+A model that wrote no product code read each change, built directed cases from it, and recorded histories on real nodes. The machine's load
+average was 30 to 170 on 32 cores, so nothing here is a measure of speed. [The earlier reproductions](ported-reproductions.md) have their own entry.
+
+## Promises
+
+The history check uses [the earlier method](audit.md#method) and all its checks of inputs, emits, reads, calls, messages and timers. It has three or four
+nodes behind TCP proxies, about 1,200 events/s, and bursts of 20,000 events of up to 1 ms that must drain. Splits and deployments start shortly before a fault.
+
+| promise | check |
+| --- | --- |
+| Across a split, every earlier promise holds, and a subscription gets a key's emits in order | The model replays each key's emits in their order of delivery, across partitions |
+| A stored HTTP cursor follows splits | A consumer that restarts at random, also before an acknowledgement, must get the Java consumer's emits |
+| The Kafka source and sinks, and JDBC writers, follow splits | Topics, table and the services' logs are compared, under kills and pauses of every process |
+| A key that exists throughout is listed, counted and exported once | Continuous listings of 3,000 fixed keys; a final listing against the model |
+| Attributes never disagree with the state | Three final searches against the model; continuous searches of the fixed keys |
+| A broadcast reaches each key once | Each name is sent twice at once, and repeated after failures. Every key's count must equal the number of names |
+| An erased key is unreadable, and a resent input stays a duplicate | Keys are created, erased and resent during the faults. Other keys' emits in the same blocks must survive |
+| Its bytes leave nodes and archive, and a restore does not bring them back | Eight random markers are searched in all files, without decompressing them. A control marker must be found |
+| A deployment keeps every promise, and a bad jar changes nothing | Deployments and rollbacks in the history check; nine bad jars; a node that misses two deployments |
+| Format 3 can be split | 30,007 keys of `57d229ee`, with dead letters, paused keys, maps, timers, retained replies and an HTTP cursor, are upgraded, split five times, exported and restored onto four nodes |
+| A restore of Kafka never makes a source skip records | Six variants: an identical last record with a stopped, paused or killed source; a deleted one; a source that has read nothing; a harmless restore |
+
+Read, but not run: REST services and OAuth, idle expiry, batches with idempotency keys, and the detection of slow nodes.
+Not covered: automatic splits, spans, TLS, S3, wrong clocks, and `recover` after a split.
+
+## Finds
+
+| find | class | found by | outcome |
+| --- | --- | --- | --- |
+| A source that had read no record of a topic partition skipped 100 of 150 new records after a restore of Kafka | loss | reading; then run on `fbc75841` | Fixed in `7d377795`, where all six variants pass |
+| When old code moved, swapped or replaced a nested object, a field that a newer version had added was dropped, or went to another object: one stop got another's payment hold | wrong answer | reading; then six cases | Reverted, and [redesigned](added-fields.md) |
+| In that redesign, a rebuilt outermost object took the fields of the one that it replaced, although it was the copy of another | wrong answer | reading; then two cases | Reverted again. It now pauses the key |
+| A search repeated a key while a parent still stored moved rows | wrong answer | seed 305 | Fixed |
+| Idle expiry deleted a key whose events were waiting in a lagging source | loss | reading | Fixed: it waits for the input watermark |
+| An HTTP consumer with fixed `partitions` never read a child after its restart | emits not delivered | reading | Fixed before servers could split |
+| A subscription that was created again read parent and child out of order | wrong answer | reading | Likewise |
+| The HTTP example could leave a child's emits held, after a crash or a page of erased emits | stall | reading | Fixed in the example and the manual |
+| A broadcast created a deleted key again | wrong answer | reading | Fixed |
+| After a restore to an earlier time, resent inputs create an erased key again | documentation | reading | `restore` names those keys |
+| With 240 partitions, a resumed key's inbox drained at 30 to 60 inputs/s | availability | `bin/chaos poison` | The floor of the background budget was divided among all leaders, also the idle ones |
+| `bin/package` failed twice, on Javadoc references | build | packaging | Fixed |
+
+A wrong guess: that the first failure of `poison` was only its own timeout, which measured speed instead of progress. With that corrected,
+the scenario ran for seven minutes without end, and showed the slow inbox.
+
+## Histories
+
+| seed | commit | besides the faults | invocations | result |
+| --- | --- | --- | --- | --- |
+| 301 | `fbc75841`, with splits switched on | 8 splits, 1 burst | 349,413 | passed |
+| 302 | the same | 5 splits, four nodes, 16 moves, slow fsyncs, an archive | 370,068 | passed |
+| 303 | `de4cc141`, likewise | 10 splits, 20 broadcasts, 2 bursts | 375,978 | **952 timers were over 5 s late**; no other violation |
+| 304 | `fc9cc94f` | 6 splits, 32 broadcasts, 5 bursts | 443,778 | passed |
+| 305 | `1312b2b8` | 3 splits, 4 deployments, 87 erasures, 2 bursts, an archive | 380,161 | **one repeated key in a search**; no other violation |
+| 306 | `c6e87c59` | 3 splits, 197 erasures, 3 bursts, `limits.dirty-state=4MiB` | 434,004 | passed |
+
+In seed 303, the checker counted a cluster as healthy 22 s after a restart, but at a load average of 170 the nodes needed over 20 s just to listen. The
+timers were not traced one by one. Since then a restart ends when the nodes are ready. With faults this dense, the 5 s deadline applied to few firings, and in seeds 302, 305 and 306 to none.
+
+The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 reported missing texts, because the check still assumed that the freight example retries them; it now sends them at most once by default.
+
+## Full fault scenarios
+
+| scenario | commit | result |
+| --- | --- | --- |
+| `kill`, `disk`, `zombie`, `partition`, `restore`, `operator`, `rebalance` | `ee7f2c35`, seed 3101, 50,000 events/s | passed with their limits; 39.7 million acknowledged inputs |
+| `interfaces` | the same | **No verdict.** It ended early after its second kill of all nodes, at a load average of 170, and was stopped during the check |
+| `poison`, seed 3102, 5,000 events/s | `fc9cc94f` and `ccd1799f` | **Did not finish** its sixth step, for the slow inbox. The first run's history had no other violation |
+
+## Changed tests
+
+| change | verdict |
+| --- | --- |
+| Odd simulator seeds split partitions, and their recovery runs compare invocation ids per key instead of per partition | Weaker on those seeds, since parent and child continue from one counter. Even seeds keep the check |
+| `timer-storm` measures from the nodes' start, and the live p99 from the end of the resend | Accepted: the resend has a limit of its own, and no limit counts from the first firing |
+| `SlowLinkTest`'s expected failure became a passing test with earlier traffic | A narrower case. The original is a limit in the manual |
+| `KafkaFaultTest` kills the broker at any point again | A wider fault. Only after the sink's documented stop may earlier emits repeat, once each |
+| `SplitTest` declares its manual consumer's partitions | As strict |
+| `poison` awaits a paused key's count before its outcomes | The tester's change, which another model reviewed: the same checks in another order |
