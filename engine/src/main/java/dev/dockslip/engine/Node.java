@@ -18,6 +18,7 @@ import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
+import dev.dockslip.engine.replay.HandlerWarmUp;
 import dev.dockslip.engine.replication.HostListener;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.replication.ReplicaListener;
@@ -74,6 +75,7 @@ public final class Node {
   private final AtomicInteger leaderCount = new AtomicInteger();
   private final BackgroundBudget backgroundBudget;
   private final AdmissionPermits admissionPermits;
+  private final HandlerWarmUp handlerWarmUp;
   private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT);
 
   /** Whether this process has taken part in founding the cluster. */
@@ -153,6 +155,7 @@ public final class Node {
             callScheduler,
             previews,
             this::announceApplication);
+    handlerWarmUp = new HandlerWarmUp(application::getInvocations);
     deployments =
         new Deployments(
             configuredApplication,
@@ -190,6 +193,13 @@ public final class Node {
   public void start() {
     replication.start();
     tick();
+  }
+
+  /** Lets handlers run on this node before it leads; see {@link HandlerWarmUp}. */
+  public void enableHandlerWarmUp() {
+    handlerWarmUp.start(
+        environment.workerScheduler(),
+        TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong()));
   }
 
   /** Returns the listener for connections that clients open. */
@@ -308,6 +318,7 @@ public final class Node {
         leaderCount,
         backgroundBudget,
         admissionPermits,
+        handlerWarmUp,
         scanPermits,
         application::getInvocations,
         callScheduler,

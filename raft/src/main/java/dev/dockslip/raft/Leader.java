@@ -70,6 +70,7 @@ final class Leader implements Role {
     } else if (transferTargetId == 0
         && preferred != null
         && !isDistant(preferred.followerId)
+        && !context.transport.declinesLeadership(preferred.followerId)
         && preferred.getReadyDuration() >= context.preferredLeaderDelay) {
       startTransfer(preferred.followerId);
     }
@@ -234,7 +235,8 @@ final class Leader implements Role {
     IntPredicate isNear =
         id ->
             context.transport.getRoundTripNanos(id) < Timeouts.LEASE
-                && !context.transport.isDegraded(id);
+                && !context.transport.isDegraded(id)
+                && !context.transport.declinesLeadership(id);
     return !isNear.test(followerId) && listInSyncVoters().stream().skip(1).anyMatch(isNear::test);
   }
 

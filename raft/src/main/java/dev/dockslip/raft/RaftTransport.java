@@ -36,7 +36,12 @@ public interface RaftTransport {
     return false;
   }
 
-  /** Returns whether {@code nodeId}, or the link from it, was recently too slow for a leader. */
+  /** Returns whether {@code nodeId} has asked not to be given the leadership. */
+  default boolean declinesLeadership(int nodeId) {
+    return false;
+  }
+
+  /** Returns whether the link from {@code nodeId} was recently too slow for a leader. */
   default boolean isDegraded(int nodeId) {
     return false;
   }

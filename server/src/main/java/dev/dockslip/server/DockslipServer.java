@@ -221,6 +221,9 @@ public final class DockslipServer implements AutoCloseable {
     isNodeOpen = true;
     closeActions.push(() -> runOnEventLoop(() -> closeNode(node)));
     warmUp.join();
+    if (configuration.warmsUpHandlers()) {
+      runOnEventLoop(node::enableHandlerWarmUp);
+    }
     runOnEventLoop(node::start);
     WarmUp.startFurtherPasses(() -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
     metrics.addNode(node, eventLoop);

@@ -13,6 +13,7 @@ import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.replay.HandlerWarmUp;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
@@ -154,6 +155,7 @@ final class VirtualNode {
                 new AtomicInteger(),
                 backgroundBudget,
                 new AdmissionPermits(/* permitCount= */ 1),
+                new HandlerWarmUp(() -> null),
                 new Semaphore(1),
                 () -> invocations,
                 callScheduler,

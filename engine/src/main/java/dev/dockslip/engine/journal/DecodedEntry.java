@@ -34,6 +34,10 @@ public final class DecodedEntry {
     return operations.length;
   }
 
+  public EntryCursor openCursor() {
+    return new EntryCursor(operations);
+  }
+
   /** Adds the keys of the point rows that {@link #applyTo} reads to {@code keys}. */
   public void collectReadKeys(List<byte[]> keys) {
     keys.addAll(patchedKeys);

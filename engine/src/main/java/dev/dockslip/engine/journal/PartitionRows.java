@@ -30,7 +30,7 @@ public final class PartitionRows implements RowReader, RowWriter {
 
   private final RowCache cache;
 
-  PartitionRows(RowCache cache) {
+  public PartitionRows(RowCache cache) {
     this.cache = cache;
   }
 

@@ -6,6 +6,7 @@ import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.replay.HandlerWarmUp;
 import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
@@ -47,6 +48,7 @@ public record NodeServices(
     AtomicInteger leaderCount,
     BackgroundBudget backgroundBudget,
     AdmissionPermits admissionPermits,
+    HandlerWarmUp handlerWarmUp,
     Semaphore scanPermits,
     Supplier<@Nullable InvocationEnvironment> invocations,
     CallScheduler callScheduler,

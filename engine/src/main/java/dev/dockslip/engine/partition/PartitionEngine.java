@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.journal.DecodedEntry;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
@@ -17,6 +18,7 @@ import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowLoad;
 import java.util.ArrayList;
 import java.util.List;
@@ -245,6 +247,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   void onElected(long term) {
     electedTerm = term;
+    services.handlerWarmUp().onLeadership();
   }
 
   void onSteppedDown() {
@@ -297,6 +300,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     } else if (splitRole != null) {
       splitRole.getJournal().onEntryCommitted(index);
     }
+  }
+
+  @Override
+  public void beforeApplying(DecodedEntry entry, RowCache cache) {
+    services.handlerWarmUp().sampleEntry(entry, cache);
   }
 
   @Override

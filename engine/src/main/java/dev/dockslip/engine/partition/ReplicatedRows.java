@@ -27,6 +27,9 @@ final class ReplicatedRows {
     /** The oldest entry that this replica proposed has committed at {@code index}. */
     void onProposalCommitted(long index);
 
+    /** Another leader's {@code entry} is about to change {@code rows}. */
+    default void beforeApplying(DecodedEntry entry, RowCache rows) {}
+
     /** Runs {@code action} on the event loop, unless a snapshot has replaced {@code store}. */
     void notifyReplica(PartitionStore store, Consumer<Replica> action);
 
@@ -260,6 +263,7 @@ final class ReplicatedRows {
       if (entry.type() == Entry.Type.COMMAND && isSpeculating) {
         confirmSpeculativeEntry();
       } else if (entry.type() == Entry.Type.COMMAND) {
+        listener.beforeApplying(decodedEntries.element(), cache);
         decodedEntries.remove().applyTo(cache);
         startCheckpointIfNeeded();
       }

@@ -42,7 +42,7 @@ public final class KeyReplay {
 
   private static final String NO_ELEMENT = "(nothing)";
 
-  private static final InvocationEnvironment.PreviewSink NO_WATCHERS =
+  static final InvocationEnvironment.PreviewSink NO_WATCHERS =
       new InvocationEnvironment.PreviewSink() {
         @Override
         public boolean isWatched(String output) {

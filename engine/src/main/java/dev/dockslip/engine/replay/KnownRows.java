@@ -28,6 +28,7 @@ final class KnownRows implements RowReader {
   private final Set<byte[]> completePrefixes = new TreeSet<>(Arrays::compareUnsigned);
 
   private long unknownReadCount;
+  private byte @Nullable [] lastUnknownKey;
 
   void applyChange(RowChange change) {
     if (change.isPrefix()) {
@@ -41,6 +42,10 @@ final class KnownRows implements RowReader {
   /** Returns how many reads have failed. A handler may have caught their exceptions. */
   long getUnknownReadCount() {
     return unknownReadCount;
+  }
+
+  byte @Nullable [] getLastUnknownKey() {
+    return lastUnknownKey;
   }
 
   @Override
@@ -70,6 +75,7 @@ final class KnownRows implements RowReader {
   private void checkComplete(byte[] key) {
     if (completePrefixes.stream().noneMatch(prefix -> RowKeys.startsWith(key, prefix))) {
       unknownReadCount++;
+      lastUnknownKey = key;
       throw new IllegalStateException("this state was last written before the oldest record");
     }
   }

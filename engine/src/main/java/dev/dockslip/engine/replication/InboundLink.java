@@ -223,8 +223,10 @@ final class InboundLink implements PeerConnections.Handler {
     // it.
     long delayNanos =
         Math.max(now - delayStartNanos, host.getPeerDelay(peerId).getQueueingNanos(now));
+    // A slow node causes its own delays, so they do not count against the peer.
     boolean postponesElection =
-        host.queueingLimit.checkDelay(peerId, delayNanos, now) && !hasPeerSteppedDown();
+        (host.slowNodeDetector.isSlow() || host.queueingLimit.checkDelay(peerId, delayNanos, now))
+            && !hasPeerSteppedDown();
     pingCountsByGroup.values().removeIf(count -> pingCount - count >= SILENT_GROUP_PING_COUNT);
     for (int group : pingCountsByGroup.keySet()) {
       PartitionReplica replica = host.findSharedReplica(group, peerId);

@@ -196,6 +196,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return hasReplayedLog;
   }
 
+  /** Returns whether the replica follows a leader, and still applies its stored log. */
+  boolean isReplayingLog() {
+    return !hasReplayedLog && raft.getLeaderId() != 0 && commitQueue.isLagging();
+  }
+
   /** Returns whether the replica has what its leader had committed a moment ago. */
   boolean isCaughtUp() {
     return catchUp.isCaughtUp();

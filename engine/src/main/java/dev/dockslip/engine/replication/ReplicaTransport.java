@@ -67,9 +67,13 @@ final class ReplicaTransport implements RaftTransport {
   }
 
   @Override
+  public boolean declinesLeadership(int nodeId) {
+    return host.slowNodeDetector.getPeerReport(nodeId).isSlow();
+  }
+
+  @Override
   public boolean isDegraded(int nodeId) {
-    return host.slowNodeDetector.getPeerReport(nodeId).isSlow()
-        || host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
+    return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
   }
 
   @Override

@@ -91,6 +91,7 @@ public final class ReplicationHost {
   private final WaitReasons waitReasons;
   private final ArchivePositionQueries archivePositionQueries;
   private long tickCount;
+  private boolean hasCaughtUp;
 
   /**
    * Takes over the log store. If that holds no placement, the host asks other nodes for one.
@@ -416,6 +417,9 @@ public final class ReplicationHost {
     host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, host.loop.getNanoTime());
     diskMonitor.tick();
     boolean isDiskStalled = diskMonitor.isStalled();
+    hasCaughtUp = hasCaughtUp || isCaughtUp();
+    host.slowNodeDetector.setReplayingLog(
+        !hasCaughtUp && host.replicas.values().stream().anyMatch(PartitionReplica::isReplayingLog));
     host.slowNodeDetector.tick(now);
     host.extendedLeaseMarker.tick();
     inboundConnections.tick();

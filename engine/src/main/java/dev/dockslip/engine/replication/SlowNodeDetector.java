@@ -74,6 +74,7 @@ final class SlowNodeDetector {
   private int delayedTickBits;
 
   private int idlePercent;
+  private boolean isReplayingLog;
   private long typicalDelayNanos;
   private double ownBytesPerSecond;
   private double provenBytesPerSecond;
@@ -131,6 +132,11 @@ final class SlowNodeDetector {
     isInputDelayed = isDelayed;
   }
 
+  /** A replay takes the CPU time that a first partition's cold code would need. */
+  void setReplayingLog(boolean isReplaying) {
+    isReplayingLog = isReplaying;
+  }
+
   /** Smooths the samples, which have the resolution of the kernel's ticks. */
   void addIdleCpuSample(int percent) {
     idlePercent = (idlePercent + percent) / 2;
@@ -146,7 +152,7 @@ final class SlowNodeDetector {
   SpeedReport createReport(int peerId) {
     LinkMeter meter = host.findLinkMeter(peerId);
     return new SpeedReport(
-        state != State.NORMAL,
+        state != State.NORMAL || isReplayingLog,
         hasSteppedDown(),
         Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS,
         idlePercent,

@@ -88,7 +88,8 @@ final class ConfigurationParser {
             ArchiveSettings.parseSettings(reader, baseDirectory, erasureDeadline),
             TracingSettings.parseSettings(reader),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
-            parseWorkerThreadCount());
+            parseWorkerThreadCount(),
+            reader.readOptional("handlers.warm-up", SettingsReader::parseBoolean).orElse(true));
     reader.checkAllRead();
     return configuration;
   }

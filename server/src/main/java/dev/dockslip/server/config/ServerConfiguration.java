@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param tracing null for a node that records no spans
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
+ * @param warmsUpHandlers whether the node repeats other nodes' invocations until it leads
  */
 public record ServerConfiguration(
     int nodeId,
@@ -40,7 +41,8 @@ public record ServerConfiguration(
     @Nullable ArchiveSettings archive,
     @Nullable TracingSettings tracing,
     long minFreeDiskBytes,
-    int workerThreadCount) {
+    int workerThreadCount,
+    boolean warmsUpHandlers) {
 
   public ServerConfiguration {
     if (security == null) {

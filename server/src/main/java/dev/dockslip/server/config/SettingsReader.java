@@ -169,6 +169,14 @@ public final class SettingsReader {
     };
   }
 
+  static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new IllegalArgumentException("expected true or false");
+    };
+  }
+
   private void addOverride(String variable, String value) {
     PlatformText.checkDecoded("variable " + variable, value);
     String spelledName =

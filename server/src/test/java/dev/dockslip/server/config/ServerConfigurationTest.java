@@ -102,6 +102,7 @@ class ServerConfigurationTest {
           log.retention           | 1GB            | expected a size in KiB, MiB, GiB or TiB
           log.retention           | 1KiB           | expected at least
           limits.backlog          | 99999999999TiB | overflow
+          handlers.warm-up        | maybe          | expected true or false
           handlers.timeout        | 30             | expected a duration in ms, s, m or h
           handlers.timeout        | 0s             | expected from 1 ms
           format-version          | 2              | expected an integer from 1 to 1

@@ -96,6 +96,24 @@ class SlowNodeTest extends LoadScenario {
   }
 
   @Test
+  void slowNodeGetsNoPartitionBackWhileTheOtherFollowerIsNoSuccessor() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    setFault(Fault.NARROW_OUTBOUND_LINKS, node, true);
+    runFor(MAX_HANDOVER_DURATION);
+    setFault(Fault.NARROW_OUTBOUND_LINKS, node, false);
+    SimulatedNode otherFollower =
+        findFollowers().stream().filter(follower -> !follower.equals(node)).findAny().orElseThrow();
+
+    otherFollower.setDiskSpaceLow(true);
+
+    for (int step = 0; step < 500; step++) {
+      runFor(Duration.ofMillis(10));
+      assertThat(node.getLeadingTerm(0)).isZero();
+    }
+  }
+
+  @Test
   void nodeThatIsSlowOnlyWhileItLeadsReturnsLessAndLessOften() {
     startLoad();
     SimulatedNode node = findLeader();

@@ -2,14 +2,20 @@ package dev.dockslip.verification.chaos.fault;
 
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.history.RunClock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Takes CPU time from a node. Each method returns the action that ends its fault. */
 public final class CpuFaults {
   private static final Duration PAUSED_DURATION = Duration.ofMillis(75);
   private static final Duration RUNNING_DURATION = Duration.ofMillis(25);
+
+  private static final int BUSY_PROCESS_COUNT = 2;
 
   private CpuFaults() {}
 
@@ -33,12 +39,28 @@ public final class CpuFaults {
     };
   }
 
-  /** Leaves the node the first of its cores. Needs Linux's {@code taskset}. */
-  public static Runnable pinToOneCore(LocalNode node) {
+  /** Leaves the node one core, which busy processes share. Needs Linux's {@code taskset}. */
+  public static Runnable pinToContendedCore(LocalNode node) {
     String output = ShellCommand.runCommand("taskset", "--cpu-list", "--pid", node.getPid());
     String cores = output.substring(output.lastIndexOf(':') + 1).strip();
-    setCores(node, cores.split("[,-]", -1)[0]);
-    return () -> setCores(node, cores);
+    String core = cores.split("[,-]", -1)[0];
+    List<Process> competitors =
+        Stream.generate(() -> startBusyProcess(core)).limit(BUSY_PROCESS_COUNT).toList();
+    setCores(node, core);
+    return () -> {
+      competitors.forEach(Process::destroy);
+      setCores(node, cores);
+    };
+  }
+
+  /** The process also ends with this JVM. */
+  private static Process startBusyProcess(String core) {
+    String script = "while kill -0 " + ProcessHandle.current().pid() + "; do :; done";
+    try {
+      return new ProcessBuilder("taskset", "--cpu-list", core, "sh", "-c", script).start();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot run taskset", exception);
+    }
   }
 
   private static void setCores(LocalNode node, String cores) {

@@ -48,7 +48,7 @@ final class SlowNodeFaults {
         });
     runFault("cpu_quota", CpuFaults::startThrottling);
     if (!context.run().getSettings().isShort()) {
-      runFault("one_core", CpuFaults::pinToOneCore);
+      runFault("contended_core", CpuFaults::pinToContendedCore);
     }
   }
 

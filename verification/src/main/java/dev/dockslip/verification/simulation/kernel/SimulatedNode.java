@@ -61,6 +61,7 @@ public final class SimulatedNode {
   private int maxFormatVersion = FormatVersions.MAX;
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
+  private boolean warmsUpHandlers;
   private long diskDelayNanos;
   private long diskStalledUntilNanos;
   private long extraSyncCount;
@@ -327,6 +328,12 @@ public final class SimulatedNode {
     currentProcess.schedule(Timeouts.TICK, () -> setIdleCpuPercent(percent));
   }
 
+  /** Makes this process, and every later one, warm up its handlers until it leads. */
+  public void enableHandlerWarmUp() {
+    warmsUpHandlers = true;
+    requireNonNull(node).enableHandlerWarmUp();
+  }
+
   /** Starts a graceful stop of the process, if there is one. */
   public void startHandover() {
     if (process != null && node != null) {
@@ -434,6 +441,9 @@ public final class SimulatedNode {
                 clusterSettings.splits()),
             environment);
     node = newNode;
+    if (warmsUpHandlers) {
+      newNode.enableHandlerWarmUp();
+    }
     newNode.start();
     network.listen(
         listener.peerAddress(),
