@@ -13,6 +13,8 @@ final class CommitQueue {
   /** The state machine lags if an entry is still unapplied this many ticks after its commit. */
   private static final int MAX_LAG_TICKS = 10;
 
+  private static final int MAX_TICKS_WITHOUT_PROGRESS = 20;
+
   private record Batch(long lastIndex, long byteCount) {}
 
   private final RaftStorage storage;
@@ -30,6 +32,7 @@ final class CommitQueue {
   private final ArrayDeque<Long> recentCommitIndexes = new ArrayDeque<>();
 
   private boolean isLagging;
+  private long ticksSinceProgress;
 
   /** Creates a queue that runs {@code readListener} when entries have arrived from the disk. */
   CommitQueue(RaftStorage storage, MemoryAccount unappliedMemory, Runnable readListener) {
@@ -51,6 +54,7 @@ final class CommitQueue {
   }
 
   void acknowledgeApplied(long index) {
+    ticksSinceProgress = 0;
     appliedIndex = Math.max(appliedIndex, Math.min(index, deliveredIndex));
     while (!unappliedBatches.isEmpty() && unappliedBatches.getFirst().lastIndex() <= appliedIndex) {
       unappliedMemory.releaseBytes(unappliedBatches.removeFirst().byteCount());
@@ -80,6 +84,7 @@ final class CommitQueue {
   }
 
   void tick(long commitIndex) {
+    ticksSinceProgress = appliedIndex < commitIndex ? ticksSinceProgress + 1 : 0;
     isLagging =
         recentCommitIndexes.size() > MAX_LAG_TICKS
             && appliedIndex < recentCommitIndexes.removeFirst();
@@ -92,6 +97,11 @@ final class CommitQueue {
 
   boolean isLagging() {
     return isLagging;
+  }
+
+  /** Returns whether the state machine lags, but has recently made progress. */
+  boolean isWorkingOffBacklog() {
+    return ticksSinceProgress <= MAX_TICKS_WITHOUT_PROGRESS && !hasReachedLagTarget;
   }
 
   /** Returns whether what was committed at an earlier tick had been applied at the last one. */

@@ -303,7 +303,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       host.proposals.onReplicated(this);
     }
     // Nothing waits for a follower's rows, so it wakes a worker once per tick, not once per append.
-    if (raft.isLeader() || isDeliveryDue) {
+    if (raft.isLeader() || (isDeliveryDue && !yieldsToReplayingLeader())) {
       deliverEntries();
     }
   }
@@ -610,6 +610,17 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     host.proposals.releaseProposals();
     leaderChoice.onProposalsDrained(term);
     scheduleFlush();
+  }
+
+  /** After a start, clients wait for the leaders' replays, and for none of the followers'. */
+  private boolean yieldsToReplayingLeader() {
+    return !hasReplayedLog
+        && partition.id() != Placement.CONTROL_GROUP_ID
+        && host.replicas.values().stream().anyMatch(PartitionReplica::isReplayingAsLeader);
+  }
+
+  private boolean isReplayingAsLeader() {
+    return !hasReplayedLog && raft.isLeader() && commitQueue.isWorkingOffBacklog();
   }
 
   private void deliverEntries() {

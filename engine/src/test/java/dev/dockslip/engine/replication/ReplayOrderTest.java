@@ -1,0 +1,61 @@
+package dev.dockslip.engine.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** After a start of all nodes, a node replays the partitions that it leads first. */
+final class ReplayOrderTest extends ClusterScenario {
+  private static final int COMMAND_COUNT = 30;
+
+  @Test
+  void followerWaitsUntilTheLeaderOnItsNodeHasReplayedItsLog() {
+    RecordingListener leader = restartWithSlowLeader();
+    long followerIndex = proposeToOtherPartition();
+
+    for (int index = 1; index < COMMAND_COUNT; index++) {
+      leader.replica.acknowledgeApplied(index);
+      clock.runFor(100);
+    }
+    assertThat(getFollower().deliveredIndex).isLessThan(followerIndex);
+    leader.replica.acknowledgeApplied(leader.deliveredIndex);
+    clock.runFor(200);
+
+    assertThat(getFollower().deliveredIndex).isEqualTo(followerIndex);
+  }
+
+  @Test
+  void followerDoesNotWaitForALeaderThatMakesNoProgress() {
+    restartWithSlowLeader();
+    long followerIndex = proposeToOtherPartition();
+
+    clock.runFor(1_500);
+
+    assertThat(getFollower().deliveredIndex).isEqualTo(followerIndex);
+  }
+
+  private RecordingListener restartWithSlowLeader() {
+    startCluster(3, 2);
+    for (int id = 0; id < COMMAND_COUNT; id++) {
+      commitCommand(id, 10);
+    }
+    nodes.forEach(TestNode::crash);
+    nodes.forEach(TestNode::start);
+    getNode(1).listeners.forEach(listener -> listener.isAcknowledging = false);
+    RecordingListener leader = getNode(1).getListener();
+    clock.runUntil("the log is delivered", 2_000, () -> leader.deliveredIndex > COMMAND_COUNT);
+    clock.runFor(150);
+    return leader;
+  }
+
+  private long proposeToOtherPartition() {
+    RecordingListener leader = getNode(2).listeners.getLast();
+    leader.replica.propose(leader.leadingTerm, new byte[1]);
+    clock.runFor(100);
+    return leader.deliveredIndex;
+  }
+
+  private RecordingListener getFollower() {
+    return getNode(1).listeners.getLast();
+  }
+}
