@@ -244,7 +244,7 @@ public final class DockslipServer implements AutoCloseable {
     eventLoop.execute(() -> readiness.startSampling(node));
     new IdleCpuSampler(Path.of("/proc"))
         .startSampling(
-            startThreadPool("idle-cpu", 1), eventLoop, node.getReplication()::addIdleCpuSample);
+            startThreadPool("idle-cpu", 1), eventLoop, node.getReplication()::addCpuSample);
     DeletedDataPurge startedPurge = purge;
     if (startedPurge != null) {
       eventLoop.execute(() -> startedPurge.poll(node));

@@ -1,5 +1,6 @@
 package dev.dockslip.server;
 
+import dev.dockslip.engine.replication.CpuSample;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,9 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /**
  * Reads how much of the time this process's CPUs have been idle, from Linux's {@code /proc}. Unlike
@@ -26,6 +27,7 @@ final class IdleCpuSampler {
 
   private final Path procDirectory;
   private long lastIdleTicks;
+  private long lastStolenTicks;
   private long lastTotalTicks;
 
   IdleCpuSampler(Path procDirectory) {
@@ -35,27 +37,27 @@ final class IdleCpuSampler {
   /**
    * Samples on {@code executor}, and calls {@code listener} on {@code eventLoop}, until a close.
    */
-  void startSampling(Executor executor, EventLoop eventLoop, IntConsumer listener) {
+  void startSampling(Executor executor, EventLoop eventLoop, Consumer<CpuSample> listener) {
     executor.execute(
         () -> {
-          sampleIdlePercent()
-              .ifPresent(percent -> eventLoop.execute(() -> listener.accept(percent)));
+          takeSample().ifPresent(sample -> eventLoop.execute(() -> listener.accept(sample)));
           eventLoop.schedule(
               INTERVAL.toNanos(), () -> startSampling(executor, eventLoop, listener));
         });
   }
 
-  /** Returns the percentage since the previous call, or nothing if the system does not tell. */
-  OptionalInt sampleIdlePercent() {
+  /** Returns the use since the previous call, or nothing if the system does not tell. */
+  Optional<CpuSample> takeSample() {
     BitSet allowedCpus;
     List<String> lines;
     try {
       allowedCpus = readAllowedCpus();
       lines = Files.readAllLines(procDirectory.resolve("stat"));
     } catch (IOException _) {
-      return OptionalInt.empty();
+      return Optional.empty();
     }
     long idleTicks = 0;
+    long stolenTicks = 0;
     long totalTicks = 0;
     for (String line : lines) {
       String[] columns = line.startsWith("cpu") ? line.split(" +", -1) : new String[0];
@@ -63,6 +65,7 @@ final class IdleCpuSampler {
           && !columns[0].equals("cpu")
           && allowedCpus.get(Integer.parseInt(columns[0].substring("cpu".length())))) {
         idleTicks += Long.parseLong(columns[IDLE_COLUMN]) + Long.parseLong(columns[IO_WAIT_COLUMN]);
+        stolenTicks += Long.parseLong(columns[STEAL_COLUMN]);
         for (int column = 1; column <= STEAL_COLUMN; column++) {
           totalTicks += Long.parseLong(columns[column]);
         }
@@ -70,11 +73,16 @@ final class IdleCpuSampler {
     }
     long newIdleTicks = idleTicks - lastIdleTicks;
     long newTotalTicks = totalTicks - lastTotalTicks;
+    long newStolenTicks = stolenTicks - lastStolenTicks;
     lastIdleTicks = idleTicks;
+    lastStolenTicks = stolenTicks;
     lastTotalTicks = totalTicks;
     return newTotalTicks <= 0
-        ? OptionalInt.empty()
-        : OptionalInt.of(Math.clamp(100 * newIdleTicks / newTotalTicks, 0, 100));
+        ? Optional.empty()
+        : Optional.of(
+            new CpuSample(
+                Math.clamp(100 * newIdleTicks / newTotalTicks, 0, 100),
+                Math.clamp(100 * newStolenTicks / newTotalTicks, 0, 100)));
   }
 
   private BitSet readAllowedCpus() throws IOException {

@@ -40,6 +40,7 @@ import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.recovery.RecoveryLoss;
+import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.scheduler.WorkClass;
 import dev.dockslip.engine.scheduler.WorkScheduler;
@@ -111,6 +112,7 @@ public final class PartitionProcessor {
   private boolean areHandlersStopped;
 
   private int roundStepCount;
+  private long backlogPeriod;
   private long lastTickNanos;
   private long nextSampleNanos;
 
@@ -257,9 +259,13 @@ public final class PartitionProcessor {
     keyLoader.startBatch();
     roundStepCount = 0;
     areHandlersStopped = partitionQuota.areHandlersStopped();
+    BackgroundBudget budget = context.host().getBackgroundBudget();
+    if (scheduler.isBacklogActive()) {
+      backlogPeriod = budget.reportBacklog(backlogPeriod);
+    }
     scheduler.beginRound(
         handledTime - timers.getCurrentCursor().getFirstTime(),
-        context.host().getBackgroundBudget().getPartitionShare(),
+        budget.getPartitionShare(backlogPeriod),
         hasPermit);
     if (clock.getNanoTime() - lastTickNanos >= BUSY_TICK_NANOS) {
       tick(clock.getNanoTime(), handledNanos);

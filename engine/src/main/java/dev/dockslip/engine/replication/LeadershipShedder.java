@@ -6,10 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
-/**
- * Hands a saturated node's partitions over in steps. The busiest one stays, because it may be as
- * saturated on any other node.
- */
+/** Hands a saturated node's partitions over in steps, the busier ones first. */
 final class LeadershipShedder {
   /** The time in which a successor's reports show what the previous step has cost it. */
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -25,8 +22,12 @@ final class LeadershipShedder {
     nextStepNanos = host.loop.getNanoTime();
   }
 
-  /** Starts the next step's handovers to nodes that satisfy {@code isTarget}, if it is due. */
-  void shedPartitions(IntPredicate isTarget, long nowNanos) {
+  /**
+   * Starts the next step's handovers to nodes that satisfy {@code isTarget}, if it is due.
+   *
+   * @param keepsBusiest whether the busiest partition stays, since it may saturate any other node
+   */
+  void shedPartitions(IntPredicate isTarget, boolean keepsBusiest, long nowNanos) {
     if (nowNanos - nextStepNanos < 0) {
       return;
     }
@@ -37,11 +38,12 @@ final class LeadershipShedder {
             .sorted(Comparator.comparingLong(PartitionReplica::getRecentCommandBytes).reversed())
             .toList();
     int remainingCount = Math.ceilDiv(leaders.size(), PARTITIONS_PER_HANDOVER);
-    for (int index = 1; index < leaders.size() && remainingCount > 0; index++) {
+    for (int index = keepsBusiest ? 1 : 0; index < leaders.size() && remainingCount > 0; index++) {
       PartitionReplica leader = leaders.get(index);
       List<Integer> targetIds =
           leader.listHealthyFollowers().stream().filter(isTarget::test).sorted().toList();
-      if (!targetIds.isEmpty()) {
+      // A handover would restart the snapshot.
+      if (!targetIds.isEmpty() && leader.countOutgoingSnapshots() == 0) {
         leader.transferLeadership(targetIds.get(Math.floorMod(handoverCount++, targetIds.size())));
         remainingCount--;
         nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;

@@ -212,9 +212,9 @@ public final class ReplicationHost {
     host.slowNodeDetector.setInputDelayed(isDelayed);
   }
 
-  /** Tells the {@link SlowNodeDetector} for how much of the recent time the CPUs were idle. */
-  public void addIdleCpuSample(int percent) {
-    host.slowNodeDetector.addIdleCpuSample(percent);
+  /** Passes {@code sample} to the {@link SlowNodeDetector}. */
+  public void addCpuSample(CpuSample sample) {
+    host.slowNodeDetector.addCpuSample(sample);
   }
 
   /** While {@code isExhausted}, the node abandons the snapshots that it receives. */

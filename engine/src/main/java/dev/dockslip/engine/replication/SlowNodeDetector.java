@@ -22,6 +22,9 @@ final class SlowNodeDetector {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
 
+  /** The followers' syncs commit too, so a disk matters only if its reads are likely to be slow. */
+  private static final long MIN_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int MIN_DELAY_RATIO = 3;
 
   /** A peer that has only just connected may have no samples yet. */
@@ -49,6 +52,9 @@ final class SlowNodeDetector {
   /** One second, or longer if the ticks are late. */
   private static final int MAX_TICKS_WITHOUT_SUCCESSOR = 20;
 
+  /** From here on, the host has caused the saturation, and not a hot partition. */
+  private static final int MIN_STOLEN_PERCENT = 25;
+
   private enum State {
     NORMAL,
     /** The node takes no partition, and gives some away while its input waits. */
@@ -74,6 +80,7 @@ final class SlowNodeDetector {
   private int delayedTickBits;
 
   private int idlePercent;
+  private int stolenPercent;
   private boolean isReplayingLog;
   private long typicalDelayNanos;
   private double ownBytesPerSecond;
@@ -138,8 +145,9 @@ final class SlowNodeDetector {
   }
 
   /** Smooths the samples, which have the resolution of the kernel's ticks. */
-  void addIdleCpuSample(int percent) {
-    idlePercent = (idlePercent + percent) / 2;
+  void addCpuSample(CpuSample sample) {
+    idlePercent = (idlePercent + sample.idlePercent()) / 2;
+    stolenPercent = (stolenPercent + sample.stolenPercent()) / 2;
   }
 
   void onDurable(long position, long nowNanos) {
@@ -183,7 +191,8 @@ final class SlowNodeDetector {
                 Math.max(
                     link.getNarrowDelayNanos(provenBytesPerSecond, nowNanos),
                     TimeUnit.MILLISECONDS.toNanos(link.report.narrowLinkDelayMillis())));
-    long delayNanos = Math.max(Math.max(cpuNanos, diskNanos), linkNanos);
+    long delayNanos =
+        Math.max(Math.max(cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
     hasNarrowLinks = linkNanos >= MIN_DELAY_NANOS;
     boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
     boolean isSaturated = Integer.bitCount(delayedTickBits) >= MIN_SATURATED_TICKS;
@@ -203,7 +212,10 @@ final class SlowNodeDetector {
           TimeUnit.NANOSECONDS.toMillis(diskNanos),
           TimeUnit.NANOSECONDS.toMillis(linkNanos));
     } else if (isSaturated && state == State.SATURATED) {
-      shedder.shedPartitions(peerId -> hasIdleCpus(getPeerReport(peerId)), nowNanos);
+      shedder.shedPartitions(
+          peerId -> hasIdleCpus(getPeerReport(peerId)),
+          /* keepsBusiest= */ stolenPercent < MIN_STOLEN_PERCENT,
+          nowNanos);
     } else if (isSaturated && haveMostPeers(links, this::hasIdleCpus)) {
       startHold(State.SATURATED, nowNanos);
       LOGGER.warn(
@@ -261,7 +273,7 @@ final class SlowNodeDetector {
     if (hasCause) {
       holdEndNanos = nowNanos + holdNanos;
     }
-    boolean hasCapacity = haveMostPeers(links, SpeedReport::hasCapacity);
+    boolean hasCapacity = haveMostPeers(links, SlowNodeDetector::canCarryLoad);
     overloadedTickCount = Math.max(0, overloadedTickCount + (hasCapacity ? -1 : 1));
     if (overloadedTickCount > MAX_OVERLOADED_TICKS) {
       endHold("its peers are overloaded", nowNanos + holdNanos);
@@ -297,6 +309,12 @@ final class SlowNodeDetector {
   private boolean hasIdleCpus(SpeedReport report) {
     return report.hasCapacity()
         && report.idlePercent() - idlePercent >= MIN_IDLE_PERCENT_DIFFERENCE;
+  }
+
+  /** Input that waits beside idle CPUs may be waiting for this node. */
+  private static boolean canCarryLoad(SpeedReport report) {
+    return report.hasCapacity()
+        || (!report.isSlow() && report.idlePercent() >= MIN_IDLE_PERCENT_DIFFERENCE);
   }
 
   private static boolean isFaster(SpeedReport report, long delayNanos) {

@@ -1,6 +1,8 @@
 package dev.dockslip.engine.scheduler;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
@@ -43,6 +45,14 @@ public final class BackgroundBudget {
   private volatile double coreCount = Double.POSITIVE_INFINITY;
   private long periodStartNanos;
 
+  /** Starts at 1, so that 0 stands for a partition that has never reported a backlog. */
+  private final AtomicLong periodCount = new AtomicLong(1);
+
+  /** The partitions that have reported a backlog in this period, and in the previous one. */
+  private final AtomicInteger backlogCount = new AtomicInteger();
+
+  private volatile int lastBacklogCount;
+
   /** For how many more periods without a commit most input counts as delayed. */
   private int delayedPeriodCount;
 
@@ -71,9 +81,27 @@ public final class BackgroundBudget {
     return coreCount;
   }
 
-  /** Returns the fraction of one leader's time. It is 1 if there is no limit. */
-  public double getPartitionShare() {
-    return Math.min(1, coreCount / getLeaderCount());
+  /**
+   * Returns the fraction of one leader's time, which is 1 if there is no limit. The leaders with a
+   * backlog divide the time among themselves, because the others would not use their parts.
+   *
+   * @param backlogPeriod the leader's latest result of {@link #reportBacklog}, or 0
+   */
+  public double getPartitionShare(long backlogPeriod) {
+    boolean hasBacklog = backlogPeriod != 0 && periodCount.get() - backlogPeriod <= 1;
+    int userCount = hasBacklog ? Math.max(lastBacklogCount, backlogCount.get()) : getLeaderCount();
+    return Math.min(1, coreCount / Math.max(1, userCount));
+  }
+
+  /**
+   * Counts the caller among the partitions with a backlog, and returns the value to pass next time.
+   */
+  public long reportBacklog(long reportedPeriod) {
+    long period = periodCount.get();
+    if (period != reportedPeriod) {
+      backlogCount.incrementAndGet();
+    }
+    return period;
   }
 
   /** Returns whether most of the latest commits were delayed. Called on the event loop. */
@@ -92,6 +120,8 @@ public final class BackgroundBudget {
       return;
     }
     periodStartNanos = nowNanos;
+    lastBacklogCount = backlogCount.getAndSet(0);
+    periodCount.incrementAndGet();
     long periodCommitCount = commitCount.sumThenReset();
     if (periodCommitCount > 0) {
       baseLatencyNanos =

@@ -83,6 +83,7 @@ public final class WorkScheduler {
   private boolean hasPermit;
   private int obligationWeight;
   private double backgroundShare = 1;
+  private boolean isBacklogActive;
 
   /** The time until which the background classes have used their share. */
   private long backgroundEndNanos;
@@ -127,8 +128,14 @@ public final class WorkScheduler {
     int doublingCount = Math.clamp(timerLatenessMillis / DOUBLING_MILLIS, 0, MAX_DOUBLING_COUNT);
     obligationWeight = BackgroundBudget.FOREGROUND_RATIO << doublingCount;
     backgroundShare = newBackgroundShare;
+    isBacklogActive &= isBackgroundThrottled();
     turnState = null;
     isInStep = false;
+  }
+
+  /** Returns whether the backlog has taken a step in this round, or still pays for earlier ones. */
+  public boolean isBacklogActive() {
+    return isBacklogActive;
   }
 
   /** Takes the time and the size of the open entry, and charges their growth to the last step. */
@@ -139,6 +146,7 @@ public final class WorkScheduler {
       double costNanos = stepNanos + Math.max(0, newEntryBytes - entryBytes) * nanosPerByte;
       turnCostNanos += costNanos;
       state.virtualNanos += costNanos / getWeight(state.workClass);
+      isBacklogActive |= state.workClass == WorkClass.BACKLOG;
       if (state.workClass.isBackground() && backgroundShare < 1) {
         long startNanos = nowNanos + Math.max(backgroundEndNanos - nowNanos, -MAX_SAVED_NANOS);
         backgroundEndNanos = startNanos + (long) (stepNanos / backgroundShare);

@@ -19,14 +19,30 @@ class BackgroundBudgetTest {
       int newLeaderCount, double expectedCoreCount, double expectedShare) {
     leaderCount = newLeaderCount;
     commitInput(/* durationMillis= */ 1000, /* latencyMillis= */ 2);
-    assertThat(budget.getPartitionShare()).isEqualTo(1);
+    assertThat(budget.getPartitionShare(/* backlogPeriod= */ 0)).isEqualTo(1);
 
     commitInput(/* durationMillis= */ 150, /* latencyMillis= */ 50);
     assertThat(budget.getCoreCount()).isEqualTo(expectedCoreCount);
-    assertThat(budget.getPartitionShare()).isEqualTo(expectedShare);
+    assertThat(budget.getPartitionShare(/* backlogPeriod= */ 0)).isEqualTo(expectedShare);
 
     commitInput(/* durationMillis= */ 6000, /* latencyMillis= */ 2);
     assertThat(budget.getCoreCount()).isInfinite();
+  }
+
+  @Test
+  void leadersWithABacklogDivideTheFloorAmongThemselves() {
+    leaderCount = 80;
+    commitInput(/* durationMillis= */ 1000, /* latencyMillis= */ 2);
+    commitInput(/* durationMillis= */ 150, /* latencyMillis= */ 50);
+
+    long period = budget.reportBacklog(budget.reportBacklog(/* reportedPeriod= */ 0));
+    assertThat(budget.getPartitionShare(period)).isEqualTo(1);
+    var _ = budget.reportBacklog(/* reportedPeriod= */ 0);
+    commitInput(/* durationMillis= */ 30, /* latencyMillis= */ 50);
+    assertThat(budget.getPartitionShare(period)).isEqualTo(0.5);
+
+    commitInput(/* durationMillis= */ 30, /* latencyMillis= */ 50);
+    assertThat(budget.getPartitionShare(period)).isEqualTo(1.0 / 80);
   }
 
   @Test

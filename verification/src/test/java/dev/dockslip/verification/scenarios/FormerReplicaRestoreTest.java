@@ -35,6 +35,8 @@ class FormerReplicaRestoreTest extends RecoveryScenario {
     copies.set(5, getNode(6).getStorage().copyFiles());
     drainNodes(4, 5, 6);
     processEvents(KEYS, "third");
+    // An acknowledgement needs only two of the three replicas, and node 9 has to be one of them.
+    runFor(Duration.ofSeconds(1));
     assertThat(cluster.findNewestPlacement().partitions())
         .anyMatch(
             group -> group.founders().contains(4) && NEW_NODE_IDS.containsAll(group.replicas()));

@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Submission;
+import dev.dockslip.engine.replication.CpuSample;
 import dev.dockslip.verification.simulation.LeaseMonitor;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -144,17 +145,22 @@ class SlowNodeTest extends LoadScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"15, 4", "60, 1"})
-  void saturatedNodeShedsAllButOnePartitionOnlyToPeersWithIdleCpus(
-      int peerIdlePercent, int expectedCount) {
+  @CsvSource({"15, 0, 4", "60, 0, 1", "60, 50, 0"})
+  void saturatedNodeShedsToPeersWithIdleCpusAndKeepsOnePartitionUnlessItsTimeIsStolen(
+      int peerIdlePercent, int stolenPercent, int expectedCount) {
     partitionCount = 12;
     startLoad();
     SimulatedNode node = findLeader();
     cluster
         .getNodes()
-        .forEach(each -> each.setIdleCpuPercent(each.equals(node) ? 0 : peerIdlePercent));
+        .forEach(
+            each ->
+                each.repeatCpuSample(
+                    each.equals(node)
+                        ? new CpuSample(0, stolenPercent)
+                        : new CpuSample(peerIdlePercent, 0)));
 
-    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 6));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5));
     runFor(MAX_HANDOVER_DURATION);
 
     assertThat(countLedPartitions(node)).isEqualTo(expectedCount);

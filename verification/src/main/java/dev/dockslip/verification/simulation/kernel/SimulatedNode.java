@@ -10,6 +10,7 @@ import dev.dockslip.engine.Node;
 import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.replication.CpuSample;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
@@ -321,11 +322,10 @@ public final class SimulatedNode {
     return requireNonNull(node).getMetrics();
   }
 
-  /** Makes the running process see that its CPUs are idle for {@code percent} of the time. */
-  public void setIdleCpuPercent(int percent) {
-    SimulatedProcess currentProcess = requireNonNull(process);
-    requireNonNull(node).getReplication().addIdleCpuSample(percent);
-    currentProcess.schedule(Timeouts.TICK, () -> setIdleCpuPercent(percent));
+  /** Makes the running process take {@code sample} again and again. */
+  public void repeatCpuSample(CpuSample sample) {
+    requireNonNull(node).getReplication().addCpuSample(sample);
+    requireNonNull(process).schedule(Timeouts.TICK, () -> repeatCpuSample(sample));
   }
 
   /** Makes this process, and every later one, warm up its handlers until it leads. */
