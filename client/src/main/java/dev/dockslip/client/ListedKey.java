@@ -7,7 +7,6 @@ import dev.dockslip.api.MapState;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.protocol.message.KeyEntry;
-import dev.dockslip.protocol.message.Response;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,17 +37,17 @@ public final class ListedKey {
    * same key. Each entry is one linearizable read, so the parts of a large key may differ in time.
    */
   public boolean isContinuation() {
-    return getState().isContinuation();
+    return getStoredState().isContinuation();
   }
 
   /** Returns a value state, which is empty if the key has not set it. */
   public <T> Optional<T> getValue(ValueState<T> state) {
-    return StateReader.findValue(getState().values(), state.name(), state.codec());
+    return StateReader.findValue(getStoredState().values(), state.name(), state.codec());
   }
 
   /** Returns a search attribute, which is empty if the key has not set it. */
   public <T> Optional<T> getAttribute(Attribute<T> attribute) {
-    return getState().values().stream()
+    return getStoredState().values().stream()
         .filter(value -> value.name().equals(attribute.getValueName()))
         .findFirst()
         .map(value -> attribute.parseValue(new String(value.value(), UTF_8)));
@@ -58,7 +57,7 @@ public final class ListedKey {
   public <V> Map<String, V> getMapEntries(MapState<V> map) {
     VersionedCodec<V> codec = VersionedCodec.fromCodec(map.valueCodec());
     Map<String, V> entries = new LinkedHashMap<>();
-    getState().mapEntries().stream()
+    getStoredState().mapEntries().stream()
         .filter(item -> item.mapName().equals(map.name()))
         .forEach(item -> entries.put(item.entryKey(), codec.decodeStored(item.value())));
     return entries;
@@ -66,27 +65,8 @@ public final class ListedKey {
 
   /** Returns the timers by due time. */
   public List<KeyEntry.Timer> getTimers() {
-    return getState().timers().stream()
+    return getStoredState().timers().stream()
         .sorted(Comparator.comparingLong(KeyEntry.Timer::dueTimeMillis))
-        .toList();
-  }
-
-  /** Returns all value states, each as the codec of its version encodes it. */
-  public List<Response.NamedValue> getEncodedValues() {
-    return getState().values().stream()
-        .map(
-            value ->
-                new Response.NamedValue(value.name(), VersionedCodec.unpackValue(value.value())))
-        .toList();
-  }
-
-  /** Like {@link #getEncodedValues}, for the entries of all map states. */
-  public List<KeyEntry.MapEntry> getEncodedMapEntries() {
-    return getState().mapEntries().stream()
-        .map(
-            item ->
-                new KeyEntry.MapEntry(
-                    item.mapName(), item.entryKey(), VersionedCodec.unpackValue(item.value())))
         .toList();
   }
 
@@ -95,7 +75,10 @@ public final class ListedKey {
     return entry.key();
   }
 
-  private KeyEntry.State getState() {
+  /**
+   * Returns all values and map entries, in the form that {@link VersionedCodec#unpackValue} takes.
+   */
+  public KeyEntry.State getStoredState() {
     KeyEntry.State state = entry.state();
     if (state == null) {
       throw new IllegalStateException(

@@ -46,10 +46,17 @@ public final class VersionedCodec<T> implements Codec<T> {
 
   /** Converts what {@link #encodeStored} returned to what {@link #encode} would have returned. */
   public static byte[] unpackValue(byte[] stored) {
+    byte[] json = unpackToJson(stored);
+    return json == null ? VersionEnvelope.removeMark(stored) : json;
+  }
+
+  /**
+   * Like {@link #unpackValue}, but returns valid JSON without white space, or null unless {@code
+   * stored} is packed.
+   */
+  public static byte @Nullable [] unpackToJson(byte[] stored) {
     PackedValue packed = PackedValue.parseBytes(stored);
-    return packed == null
-        ? VersionEnvelope.removeMark(stored)
-        : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
+    return packed == null ? null : new VersionEnvelope(packed.version(), packed.toJson()).toBytes();
   }
 
   /**

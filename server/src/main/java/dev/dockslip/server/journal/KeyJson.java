@@ -1,6 +1,9 @@
 package dev.dockslip.server.journal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.dockslip.api.codec.VersionedCodec;
 import dev.dockslip.client.KeyPage;
 import dev.dockslip.client.ListedKey;
 import dev.dockslip.protocol.message.KeyEntry;
@@ -10,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * A listed key, as the HTTP API and the command line print it. The other fields are null without
@@ -41,17 +46,29 @@ public record KeyJson(
     if (!key.hasState()) {
       return new KeyJson(key.getKey(), null, null, null, null);
     }
+    Map<String, JsonNode> values = new LinkedHashMap<>();
+    key.getStoredState()
+        .values()
+        .forEach(value -> values.put(value.name(), convertValue(value.value())));
     Map<String, Map<String, JsonNode>> maps = new LinkedHashMap<>();
-    for (KeyEntry.MapEntry entry : key.getEncodedMapEntries()) {
+    for (KeyEntry.MapEntry entry : key.getStoredState().mapEntries()) {
       maps.computeIfAbsent(entry.mapName(), _ -> new LinkedHashMap<>())
-          .put(entry.entryKey(), PayloadJson.convertToJson(entry.value()));
+          .put(entry.entryKey(), convertValue(entry.value()));
     }
     return new KeyJson(
         key.getKey(),
         key.isContinuation(),
-        PayloadJson.convertValues(key.getEncodedValues()),
+        values,
         maps,
         key.getTimers().stream().map(KeyJson::convertTimer).toList());
+  }
+
+  /** Validating and compacting the JSON of a packed value would take longer than producing it. */
+  private static JsonNode convertValue(byte[] stored) {
+    byte[] json = VersionedCodec.unpackToJson(stored);
+    return json == null
+        ? PayloadJson.convertToJson(VersionedCodec.unpackValue(stored))
+        : JsonNodeFactory.instance.rawValueNode(new RawValue(new String(json, UTF_8)));
   }
 
   private static Timer convertTimer(KeyEntry.Timer timer) {
