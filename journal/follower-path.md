@@ -94,7 +94,22 @@ An earlier prototype whose followers discarded their entries had gained up to 4.
   assume that any replica can lead, and the simulator's store has no files.
 - **The third replica only logs.** Its snapshots cost what applying does. Without them, the state has two copies instead of three.
 
+We also ran the third replica without any rows or snapshots, as the upper bound of the last two. One verified run of each, with 1 million keys and heaps of 1,120 MiB on a busy machine,
+took 24.7 µs per event against 25.7. Followers, checkpoints and garbage collection took 3.9 µs against 6.0.
+
 We keep followers that apply.
+
+## Three times the keys
+
+`fleet` with 12 million keys on heaps of 4 GiB should reach 60% of the rate of 4 million. We ran it at a quarter of both: one verified run of 22 s each, on a busy machine, with `c6e87c59`'s changes.
+
+| keys | events/s | CPU µs | of that, reads of rows | of that, checkpoints |
+| --- | --- | --- | --- | --- |
+| 1 million | 286,778 | 25.7 | 0.8 | 1.3 |
+| 3 million | 189,619 (66%) | 40.1 | 6.5 | 4.7 |
+
+The page cache held all files. Half of the checkpoints' time finds each row's predecessor in the index's file, with a read per row; one sorted pass could replace those reads, and was not built.
+With these small heaps, each node had up to three full collections of about 150 ms. The runs with 4 million keys and 4 GiB had none.
 
 ## What failed
 
@@ -102,6 +117,7 @@ We keep followers that apply.
 | --- | --- |
 | A buffer of 64 KiB of writes per table, applied at the next read | 3.39 and 3.58 against 3.61 and 3.68: about 40 ns. We had expected a batch to share its cache misses, but 200 producers' checksums go to 200 pages. Not kept |
 | Pages of 32 rows | 3.86 and 3.95 against 3.86 and 4.01 |
+| Followers parse an entry once, and keep a list of its changes | About 3% of decoding and applying in six runs, which is within their noise |
 | No search for matches | 112 bytes against 114, so matches of 16 bytes had saved nothing on main rows |
 
 | not built | reason |

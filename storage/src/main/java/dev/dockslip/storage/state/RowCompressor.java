@@ -72,8 +72,7 @@ final class RowCompressor {
       for (; position < searchEnd; position += STEP_BYTES) {
         long word = (long) WORD.get(source, position);
         matchOffset = offsetsByHash[hashWord(word)];
-        if (word == (long) WORD.get(dictionary, matchOffset)
-            && measureMatch(source, position, end, matchOffset) >= STEP_BYTES) {
+        if (word == (long) WORD.get(dictionary, matchOffset)) {
           while (position > start
               && matchOffset > 0
               && source[position - 1] == dictionary[matchOffset - 1]) {
