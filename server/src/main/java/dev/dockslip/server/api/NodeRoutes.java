@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Describes the node, its application and its cluster, and splits partitions. */
 final class NodeRoutes {
   private record ApplicationSummary(
-      Set<String> keyTypes, Set<String> outputs, Set<String> services) {}
+      Set<String> keyTypes,
+      Set<String> outputs,
+      Set<String> services,
+      List<Integer> foundingPartitions) {}
 
   private record ClusterSummary(int nodeId, @JsonUnwrapped ClusterReport report) {}
 
@@ -71,7 +74,10 @@ final class NodeRoutes {
             new ApplicationSummary(
                 application.keyTypes().keySet(),
                 application.outputs().keySet(),
-                application.services().keySet())));
+                application.services().keySet(),
+                context.getClient().getPlacement().listFoundingPartitions().stream()
+                    .map(Placement.Partition::id)
+                    .toList())));
   }
 
   private CompletableFuture<ApiResponse> describeCluster() {

@@ -194,7 +194,7 @@ public final class Deployer {
     }
     Response.VersionCheck check =
         admin.checkVersion(nodeId, version, options.keyCount(), stepTimeout).join();
-    check.examples().forEach(progressListener);
+    check.examples().stream().flatMap(String::lines).forEach(progressListener);
     String summary =
         "of the replayed invocations, %d match, %d differ and %d fail"
             .formatted(check.matchedCount(), check.differenceCount(), check.failureCount());

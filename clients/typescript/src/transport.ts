@@ -1,0 +1,141 @@
+import http from "node:http";
+import https from "node:https";
+import { text as readText } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const TRANSIENT_STATUSES = [429, 502, 503, 504];
+const ATTEMPT_TIMEOUT_MILLIS = 20_000;
+const MAX_BACKOFF_MILLIS = 1_000;
+
+export interface ClientOptions {
+  /** The HTTP addresses of some nodes. */
+  urls: string[];
+  token?: string;
+  /** The cluster's certificate authority, in PEM. */
+  caCertificate?: string;
+  /** How long a request is retried; 60,000 by default. */
+  timeoutMillis?: number;
+}
+
+/** A node's error document. */
+export interface Problem {
+  type: string;
+  detail: string;
+  outcome: "not_applied" | "failed" | "unknown";
+  [member: string]: unknown;
+}
+
+/** A request has failed, or has not succeeded within the client's timeout. */
+export class DockslipError extends Error {
+  override readonly name = "DockslipError";
+  /** The end of the problem's type, such as `fenced`. */
+  readonly type: string;
+  /** It is `unknown` if any attempt may have had an effect. */
+  readonly outcome: Problem["outcome"];
+
+  constructor(
+    readonly problem: Problem,
+    mayBeApplied: boolean,
+  ) {
+    super(problem.detail);
+    this.type = problem.type.replace("urn:dockslip:problem:", "");
+    this.outcome = mayBeApplied && problem.outcome === "not_applied" ? "unknown" : problem.outcome;
+  }
+}
+
+export interface Request {
+  segments: string[];
+  query?: Record<string, string | number | undefined>;
+  /** Makes the request a POST. */
+  body?: string;
+  headers?: Record<string, string>;
+  /** How long the node may hold the request. */
+  waitMillis?: number;
+}
+
+interface Answer {
+  status: number;
+  document: unknown;
+  retryAfterMillis: number;
+}
+
+/** Sends idempotent requests, and moves to the next node after a transient failure. */
+export class Transport {
+  readonly #nodes: URL[];
+  readonly #options: ClientOptions;
+  readonly #timeoutMillis: number;
+  #nodeIndex: number;
+
+  constructor(options: ClientOptions) {
+    this.#nodes = options.urls.map((url) => new URL(url));
+    if (this.#nodes.length === 0 || this.#nodes.some((node) => !/^https?:$/.test(node.protocol) || node.pathname !== "/")) {
+      throw new TypeError(`urls is [${options.urls}]; expected at least one, each of the form https://HOST:PORT`);
+    }
+    this.#options = options;
+    this.#timeoutMillis = options.timeoutMillis ?? 60_000;
+    this.#nodeIndex = Math.floor(Math.random() * this.#nodes.length);
+  }
+
+  async sendRequest<T>(request: Request): Promise<T> {
+    const deadline = performance.now() + this.#timeoutMillis + (request.waitMillis ?? 0);
+    let mayBeApplied = false;
+    for (let backoffMillis = 50; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+      const nodeIndex = this.#nodeIndex;
+      const { status, document, retryAfterMillis } = await this.#sendAttempt(this.#nodes[nodeIndex], request);
+      if (status < 300) {
+        return document as T;
+      }
+      const problem = document as Problem;
+      const delayMillis = Math.max(retryAfterMillis, (backoffMillis * (1 + Math.random())) / 2);
+      if (!TRANSIENT_STATUSES.includes(status) || performance.now() + delayMillis >= deadline) {
+        throw new DockslipError(problem, mayBeApplied);
+      }
+      mayBeApplied ||= problem.outcome === "unknown";
+      this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+      await sleep(delayMillis);
+    }
+  }
+
+  /** Unlike `fetch`, `http.request` takes a certificate authority, and leaves a key `..` in the path. */
+  async #sendAttempt(node: URL, request: Request): Promise<Answer> {
+    const { token, caCertificate } = this.#options;
+    const outgoing = (node.protocol === "https:" ? https : http).request(node, {
+      method: request.body === undefined ? "GET" : "POST",
+      path: formatPath(request),
+      headers: {
+        ...(token ? { authorization: `Bearer ${token}` } : {}),
+        ...(request.body === undefined ? {} : { "content-type": "application/json" }),
+        ...request.headers,
+      },
+      ca: caCertificate,
+      signal: AbortSignal.timeout(Math.min(this.#timeoutMillis, ATTEMPT_TIMEOUT_MILLIS) + (request.waitMillis ?? 0)),
+    });
+    let response: http.IncomingMessage;
+    let content: string;
+    try {
+      response = await new Promise((resolve, reject) => outgoing.on("response", resolve).on("error", reject).end(request.body));
+      content = await readText(response);
+    } catch (error) {
+      if (/CERT|SIGNATURE/.test((error as NodeJS.ErrnoException).code ?? "")) {
+        throw error;
+      }
+      return createFailure(504, `${node.host}: ${error}`);
+    }
+    const status = response.statusCode ?? 502;
+    if (!response.headers["content-type"]?.includes("json")) {
+      return createFailure(Math.max(status, 300), `${node.host} answered with status ${status}, and without JSON`);
+    }
+    return { status, document: JSON.parse(content), retryAfterMillis: 1000 * (Number(response.headers["retry-after"]) || 0) };
+  }
+}
+
+function formatPath({ segments, query = {} }: Request): string {
+  const parameters = Object.entries(query).flatMap(([name, value]) =>
+    value === undefined ? [] : [`${name}=${encodeURIComponent(value)}`],
+  );
+  return `/v1/${segments.map(encodeURIComponent).join("/")}${parameters.length > 0 ? "?" : ""}${parameters.join("&")}`;
+}
+
+function createFailure(status: number, detail: string): Answer {
+  return { status, document: { type: "no-response", detail, outcome: "unknown" }, retryAfterMillis: 0 };
+}
