@@ -2,6 +2,8 @@ package dev.dockslip.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -109,6 +111,16 @@ class DocumentationTest {
 
     assertThat(readJavaBlocks("docs/tutorial.md"))
         .allSatisfy(example -> assertThat(sources).containsIgnoringWhitespaces(example));
+  }
+
+  @Test
+  void springBootSectionNamesTheLibraryVersionsInUse() {
+    assertThat(REPOSITORY.resolve("docs/clients.md"))
+        .content()
+        .contains(
+            Stream.of(ByteBuf.class, JsonProperty.class)
+                .map(type -> "<version>" + type.getPackage().getImplementationVersion() + "<")
+                .toList());
   }
 
   @Test

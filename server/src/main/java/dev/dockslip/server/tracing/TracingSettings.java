@@ -1,6 +1,6 @@
 package dev.dockslip.server.tracing;
 
-import dev.dockslip.api.rest.RequestSyntax;
+import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.SettingsReader;
 import java.net.URI;
 import java.util.List;
@@ -23,7 +23,7 @@ public record TracingSettings(URI endpoint, double sampleRatio, Map<String, Stri
             .readOptional("tracing.sample-ratio", TracingSettings::parseRatio)
             .orElse(DEFAULT_SAMPLE_RATIO);
     Map<String, String> headers =
-        reader.readPrefixed("tracing.header.", RequestSyntax::checkHeaderValue);
+        reader.readPrefixed("tracing.header.", TracingSettings::checkHeader);
     return reader
         .readOptional("tracing.endpoint", TracingSettings::parseEndpoint)
         .map(endpoint -> new TracingSettings(endpoint, sampleRatio, headers))
@@ -45,6 +45,14 @@ public record TracingSettings(URI endpoint, double sampleRatio, Map<String, Stri
           "expected the URL of an OTLP/HTTP collector, such as http://collector:4318");
     }
     return uri.getPath().length() <= 1 ? uri.resolve("/v1/traces") : uri;
+  }
+
+  private static void checkHeader(String name, String value) {
+    if (!name.matches("[\\w-]+") || !value.matches("[ -~]+")) {
+      throw new ConfigurationException(
+          "setting tracing.header.%s: expected a header's name, and a value of printable ASCII"
+              .formatted(name));
+    }
   }
 
   private static double parseRatio(String text) {

@@ -75,6 +75,42 @@ class LiveDeploymentTest extends SimulatedScenario {
     assertThat(awaitSettled()).extracting(ApplicationStatus::runningVersion).containsOnly("v2");
   }
 
+  /** Both restart the leader, and share its wait for the calls. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 6})
+  void deploymentDuringASplitRepeatsNoAtMostOnceCall(int roundCount) {
+    policy = policy.withAtMostOnceDelivery();
+    services.latency = Duration.ofMillis(150);
+    startWithFirstVersion();
+    stageVersion("v2");
+    submitToAllKeys();
+    var split = client.getClusterAdmin().splitPartition(0, Duration.ofMinutes(1));
+    for (int round = 0; round < 10; round++) {
+      submitToAllKeys();
+      if (round == roundCount) {
+        activateCandidate();
+      }
+    }
+    awaitResult(split);
+
+    assertEachEventRanOnce();
+    assertThat(services.getAttempts()).hasSameSizeAs(outcomes);
+    assertThat(awaitSettled()).extracting(ApplicationStatus::runningVersion).containsOnly("v2");
+  }
+
+  @Test
+  void forcedRecoveryKeepsTheDeployment() {
+    startWithFirstVersion();
+    stageVersion("v2");
+    activateCandidate();
+    awaitSettled();
+    cluster.getNodes().subList(1, 3).forEach(SimulatedNode::destroy);
+
+    recoverCluster(2, 3);
+
+    assertThat(awaitSettled()).extracting(ApplicationStatus::runningVersion).containsOnly("v2");
+  }
+
   @Test
   void openCallFinishesOnItsVersionAfterARollbackAndARestart() {
     startWithFirstVersion();
@@ -274,6 +310,7 @@ class LiveDeploymentTest extends SimulatedScenario {
 
   private void assertEachEventRanOnce() {
     awaitProcessed(outcomes);
+    waitUntil("every emit has arrived", () -> consumer.getEmitCount() >= outcomes.size());
     runFor(Duration.ofSeconds(2));
     List<String> counts =
         IntStream.rangeClosed(1, outcomes.size() / KEYS.size())
