@@ -46,3 +46,10 @@ Review found that a restore rewinds the producers, whose resent inputs create th
 sources that may not resend the same events, so `restore` only names the keys.
 
 A partition's last archived segment never expires, so the leader writes one more entry some time after an erasure.
+
+## Checks
+
+`fleet` with 100,000 keys, 2,000 events/s and a deadline of 40 s verified every answer while the nodes purged. Two erasures of absent keys took 0.2 and 0.4 s there.
+The cost of a purge with millions of keys is not measured. The simulator does not run purges, so a crash in the middle of one is not tested.
+
+`ErasureTest` also found an older bug: `restore --time` took an idle partition's empty segment for the one with the same last index, and reported a missing segment.

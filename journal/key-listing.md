@@ -38,6 +38,22 @@ An export is a listing whose entries carry state, in two slices of the hashes pe
 A key can be larger than any page. Its position is then extended by that of its next map entry. Index rows end with 0xFF, so that a scan from such a position
 still finds the key, and no node has to parse a client's position.
 
+### Speed
+
+4 million fleet keys (8 GB of lines) beside 150,000 events/s, one run each, on a machine with a load average near 100. The requirement is 60 s with an unchanged p99.
+
+| run | export | the command's CPU | commit p99 of 10 s windows, ms |
+| --- | --- | --- | --- |
+| One slice per partition, piped into `wc`, on the generator's cores | 83 s | 138 s | 89 to 271 |
+| Two slices, piped through `tee` and `wc`, on the same cores | 1.8 million keys in 84 s, when the nodes stopped | 142 s | 81 to 645 |
+| Two slices and no validation of unpacked JSON, to `/dev/null`, on cores of its own | 57 s | 114 s | 135 to 250; 45 to 61 after it |
+
+The second run was probably bound by its pipes, and it starved the generator. So the gain of two slices by itself is unmeasured. Skipping the validation
+cut the command's CPU for 100,000 keys from 27 and 35 s to 14 and 18 s, including the JVM's warm-up; in a profile, it had been 60% of the conversion.
+
+**The p99 does not hold.** We did not profile the nodes. Each page is built on the partition's thread, outside the work classes, and its rows pass through the row cache, where they evict others.
+The next thing to try is a page that is built from the loaded values without caching them, as a step of the maintenance class.
+
 ## A broadcast, exactly once
 
 | option | verdict |
@@ -48,3 +64,5 @@ still finds the key, and no node has to parse a client's position.
 | **A position per name in each partition, stored in the entry that appends the events** | Chosen. The row belongs to all keys, so the child of a split gets it with no rule of its own |
 
 The client drives the pages, so a broadcast that nobody waits for stops, and nodes need no status or cancellation.
+
+With three nodes and the command on three shared cores, a broadcast took 14 and 10 s for 100,000 keys, and 4 s for one key, which is mostly the JVM's start.
