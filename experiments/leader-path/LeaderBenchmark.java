@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class LeaderBenchmark {
   private static final int BATCH_SIZE = 100;
-  private static final int INPUTS_PER_REQUEST = 5;
+  private static final int INPUTS_PER_REQUEST = Integer.getInteger("inputs", 5);
   private static final int PRODUCER_COUNT = 67;
   private static final long START_TIME = 20_000L * 86_400_000;
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(FleetEvent.class);

@@ -22,6 +22,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,11 @@ public final class InputAdmission {
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final QueuedArrivals arrivals;
   private final CreditIssuer credits;
+  private final BatchResponses responses;
   private long queuedBytes;
+
+  /** How many of the next inputs have their rows in the CPU cache. */
+  private int prefetchedKeyCount;
 
   /** The producer of the batch at the head of the queue, once that batch has begun. */
   private @Nullable ProducerRow producer;
@@ -80,6 +85,7 @@ public final class InputAdmission {
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
+    responses = new BatchResponses(context);
     credits =
         new CreditIssuer(context.settings().maxQueuedInputBytes(), context.clock().getNanoTime());
   }
@@ -122,21 +128,25 @@ public final class InputAdmission {
 
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   public @Nullable Execution admitNext() {
+    finishBatchIfDone();
+    if (!hasWork()) {
+      return null;
+    }
     QueuedRequest head = queue.element();
     if (head.request() instanceof Request.SubmitEvent submission) {
+      responses.flush();
       removeHead(/* inputCount= */ 1);
       return admitSingleEvent(head, submission);
     }
     if (producer == null) {
       beginRequest(head);
+    }
+    // The start of a batch can write the rows of many producers.
+    if (producer == null || inputs.isEmpty() || context.journal().isEntryFull()) {
       return null;
     }
-    if (inputIndex == inputs.size()) {
-      finishBatchIfDone();
-      return null;
-    }
-    if (inputIndex % RowCache.PREFETCH_BATCH_SIZE == 0) {
-      context.journal().prefetchKeys(head.keyIds().subList(inputIndex, inputs.size()));
+    if (--prefetchedKeyCount < 0) {
+      prefetchKeys();
     }
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
@@ -177,14 +187,39 @@ public final class InputAdmission {
   /** Makes the open log entry hold the position of a batch that continues in the next one. */
   public void flush() {
     finishBatchIfDone();
+    responses.flush();
     if (producer != null && context.journal().hasOpenEntry()) {
       producers.markAdvanced(producer);
     }
   }
 
+  /**
+   * Covers the following requests too, since the cache misses of small batches would not overlap.
+   */
+  private void prefetchKeys() {
+    List<KeyId> keyIds = new ArrayList<>(RowCache.PREFETCH_BATCH_SIZE);
+    Iterator<QueuedRequest> requests = queue.iterator();
+    int index = inputIndex;
+    for (int count = 0; count < RowCache.PREFETCH_BATCH_SIZE && requests.hasNext(); count++) {
+      List<KeyId> requestKeyIds = requests.next().keyIds();
+      for (;
+          index < requestKeyIds.size() && keyIds.size() < RowCache.PREFETCH_BATCH_SIZE;
+          index++) {
+        keyIds.add(requestKeyIds.get(index));
+      }
+      if (keyIds.size() == RowCache.PREFETCH_BATCH_SIZE) {
+        break;
+      }
+      index = 0;
+    }
+    context.journal().prefetchKeys(keyIds);
+    prefetchedKeyCount = keyIds.size() - 1;
+  }
+
   /** Returns the key of each input, and has the rows of those keys loaded. */
   private List<KeyId> requestKeys(Request request) {
-    List<KeyId> keyIds = new ArrayList<>();
+    List<KeyId> keyIds =
+        new ArrayList<>(request instanceof Request.Produce batch ? batch.inputs().size() : 1);
     if (request instanceof Request.SubmitEvent submission) {
       keyIds.add(requestKey(submission.keyType(), submission.key()));
     } else if (request instanceof Request.Produce batch) {
@@ -249,7 +284,7 @@ public final class InputAdmission {
               () -> isRepeat(batch, head.caller().session()), head.keyIds());
           checkInboxes(batch, head.caller().session());
         }
-        producer = producers.beginBatch(batch, head.caller().session());
+        producer = producers.beginBatch(batch, head.caller().session(), head.sender());
         inputs = batch.inputs();
         inputIndex = 0;
         newInputCount = 0;
@@ -271,15 +306,19 @@ public final class InputAdmission {
 
     producers.endBatch(producer);
     QueuedRequest head = queue.element();
-    recordLatencyAfterCommit(head);
-    Response response =
+    Response.Produced response =
         new Response.Produced(producer.takeBatchResults(), removeHead(newInputCount));
-    context.respondAfterCommit(
+    responses.addResponse(
         head.caller(),
         head.caller().session().isPeer()
             ? new Response.MessagesAccepted(
                 producer.lastPosition, context.getLastChildId(), producer.skippedCount)
-            : response);
+            : response,
+        head.arrivalNanos());
+    if (!response.results().isEmpty()) {
+      // Replies can be large, and the next batch must find them in the memory account.
+      responses.flush();
+    }
     producer = null;
     inputs = List.of();
   }
@@ -295,6 +334,7 @@ public final class InputAdmission {
   private void finishRequest(Response response) {
     Caller caller = queue.element().caller();
     removeHead(/* inputCount= */ 0);
+    responses.flush();
     context.respondAfterCommit(caller, response);
   }
 

@@ -77,12 +77,21 @@ public final class InputResultRows {
 
   /** Stores the first outcome of the producer's latest input. */
   void insertResult(ProducerRow producer, KeyId keyId, InputResult result) {
-    producer.lastResultPosition = result.position();
+    producer.lastResultPosition = Math.max(producer.lastResultPosition, result.position());
+    recordIfFinal(producer, result);
     journal.insert(createKey(producer, result.position()), encodeResult(keyId, result));
   }
 
   void replaceResult(ProducerRow producer, KeyId keyId, InputResult result) {
+    recordIfFinal(producer, result);
     journal.put(createKey(producer, result.position()), encodeResult(keyId, result));
+  }
+
+  private static void recordIfFinal(ProducerRow producer, InputResult result) {
+    if (result.status() != InputResult.Status.ACCEPTED) {
+      producer.lastFinalResultPosition =
+          Math.max(producer.lastFinalResultPosition, result.position());
+    }
   }
 
   void deleteResult(ProducerRow producer, long position) {

@@ -64,8 +64,11 @@ public final class ProducerRow {
   /** For an outbox, the positions up to {@link #lastPosition} that were for other partitions. */
   long skippedCount;
 
-  /** The highest position that has had an {@link Table#INPUT_RESULT} row. */
+  /** No higher position has had an {@link Table#INPUT_RESULT} row. */
   long lastResultPosition;
+
+  /** No higher position has had such a row with a final outcome. Not stored. */
+  long lastFinalResultPosition;
 
   /**
    * The final outcomes up to here are deleted. It follows {@link #getReleasedPosition} in pages.
@@ -106,6 +109,12 @@ public final class ProducerRow {
   /** What the open log entry must get for this producer. Not stored. */
   Change change = Change.NONE;
 
+  /** Whether the cache of the {@link ProducerTable} has this instance. Not stored. */
+  boolean isCached;
+
+  /** Whether the {@link ProducerUpdateLog} has this instance. Not stored. */
+  boolean hasUpdates;
+
   /** Where outcomes of accepted inputs are sent. Not stored. */
   @Nullable Session session;
 
@@ -137,6 +146,7 @@ public final class ProducerRow {
       lastPosition = reader.readVarint();
       settledPosition = reader.readVarint();
       lastResultPosition = reader.readVarint();
+      lastFinalResultPosition = lastResultPosition;
       deletedPosition = reader.hasRemaining() ? reader.readVarint() : settledPosition;
       lastRefusedPosition = reader.hasRemaining() ? reader.readVarint() : 0;
       recoveryId = reader.hasRemaining() ? reader.readVarint() : UNKNOWN_RECOVERY_ID;
@@ -246,7 +256,14 @@ public final class ProducerRow {
 
   /** Returns whether outcomes that the producer no longer needs may still be stored. */
   boolean hasSettledResults() {
-    return deletedPosition < Math.min(getReleasedPosition(), lastResultPosition);
+    return deletedPosition < Math.min(getReleasedPosition(), lastFinalResultPosition);
+  }
+
+  /** Advances {@link #deletedPosition} without a scan, if no final outcome follows it. */
+  void skipPositionsWithoutResults() {
+    if (deletedPosition >= lastFinalResultPosition) {
+      deletedPosition = Math.max(deletedPosition, getReleasedPosition());
+    }
   }
 
   /** Returns the position up to which final outcomes may be deleted. */

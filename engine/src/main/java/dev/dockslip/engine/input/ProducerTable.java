@@ -17,6 +17,7 @@ import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.recovery.RecoveryLoss;
 import dev.dockslip.engine.replication.RecoveryIds;
+import dev.dockslip.engine.scheduler.CreditIssuer;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Limits;
@@ -168,8 +169,12 @@ public final class ProducerTable implements InputOutcomes {
   }
 
   /** Checks that a batch comes from the producer's current instance and leaves no gap. */
-  ProducerRow beginBatch(Request.Produce batch, Session session) {
-    ProducerRow producer = getProducer(ProducerRow.createId(batch.producer(), session));
+  ProducerRow beginBatch(Request.Produce batch, Session session, CreditIssuer.Sender sender) {
+    ProducerRow producer = sender.producer;
+    if (producer == null || !producer.isCached) {
+      producer = getProducer(ProducerRow.createId(batch.producer(), session));
+      sender.producer = producer;
+    }
     if (!session.isPeer() && (producer.epoch == 0 || batch.epoch() > producer.epoch)) {
       throw createUnknownException(producer);
     }
@@ -218,7 +223,7 @@ public final class ProducerTable implements InputOutcomes {
     if (updates.isFull() || cacheMemory.isExhausted()) {
       updates.compact(this::writeProducer);
     }
-    if (session.isOpen()) {
+    if (!session.equals(producer.session) && session.isOpen()) {
       producer.session = session;
     }
     if (batch.settledPosition() >= producer.settledPosition) {
@@ -256,7 +261,9 @@ public final class ProducerTable implements InputOutcomes {
     checksums.endBatch();
     markAdvanced(producer);
     batchProducer = null;
-    refusingKeys.clear();
+    if (!refusingKeys.isEmpty()) {
+      refusingKeys.clear();
+    }
   }
 
   /**
@@ -301,13 +308,15 @@ public final class ProducerTable implements InputOutcomes {
 
   /** Returns whether the key has refused an input of this batch, and so must refuse the rest. */
   boolean hasRefusedInBatch(KeyId keyId) {
-    return refusingKeys.contains(keyId);
+    return !refusingKeys.isEmpty() && refusingKeys.contains(keyId);
   }
 
   /** Consumes the position of the input being admitted, without applying it. */
   void reportRefused(KeyId keyId, Trigger.Event event) {
     refusingKeys.add(keyId);
-    getProducer(event.producerId()).lastRefusedPosition = event.position();
+    ProducerRow producer = getProducer(event.producerId());
+    producer.lastRefusedPosition = event.position();
+    scheduleWrite(producer);
     context.host().getMetrics().countRefusal(ErrorCode.OVERLOADED);
     reportInBatch(
         keyId,
@@ -352,7 +361,7 @@ public final class ProducerTable implements InputOutcomes {
       }
       if (producer.session != null && event.position() > producer.settledPosition) {
         producer.addLateResult(result);
-        scheduleWrite(producer);
+        scheduleChange(producer, Change.POSITIONS);
       }
     }
   }
@@ -411,7 +420,10 @@ public final class ProducerTable implements InputOutcomes {
       // Its updates would apply to a later producer with the same id.
       updates.compact(this::writeProducer);
     }
-    cache.remove(producer.id);
+    ProducerRow cached = cache.remove(producer.id);
+    if (cached != null) {
+      cached.isCached = false;
+    }
     waitingProducers.remove(producer.id);
     if (producer.change != Change.NONE) {
       changedProducers.remove(producer);
@@ -464,7 +476,9 @@ public final class ProducerTable implements InputOutcomes {
 
   private ProducerRow loadProducer(String id) {
     ProducerRow producer = waitingProducers.getOrDefault(id, updates.findProducer(id));
-    return producer != null ? producer : readProducer(id);
+    producer = producer != null ? producer : readProducer(id);
+    producer.isCached = true;
+    return producer;
   }
 
   private ProducerRow readProducer(String id) {
@@ -492,7 +506,7 @@ public final class ProducerTable implements InputOutcomes {
       changedProducers.add(producer);
       journal.reserveBytes(producer.maxRowBytes + producer.pendingChecksums.getSize());
     }
-    if (producer.change != Change.ROW) {
+    if (producer.change != Change.ROW && producer.change != change) {
       producer.change = change;
     }
   }
@@ -501,6 +515,7 @@ public final class ProducerTable implements InputOutcomes {
     if (producer.releaseOldResults(context.clock().getTime())) {
       scheduleWrite(producer);
     }
+    producer.skipPositionsWithoutResults();
     if (producer.hasSettledResults()) {
       settledProducerIds.add(producer.id);
     }
@@ -516,9 +531,13 @@ public final class ProducerTable implements InputOutcomes {
       if (waitingProducers.size() > cache.size() || !oldestFirst.hasNext()) {
         waitingProducers.pollFirstEntry().getValue().waitingInputCount = 0;
         cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
-      } else if (!oldestFirst.next().equals(batchProducer)) {
-        oldestFirst.remove();
-        cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
+      } else {
+        ProducerRow oldest = oldestFirst.next();
+        if (!oldest.equals(batchProducer)) {
+          oldest.isCached = false;
+          oldestFirst.remove();
+          cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
+        }
       }
     }
   }
@@ -530,7 +549,7 @@ public final class ProducerTable implements InputOutcomes {
 
       producer.addBatchResult(result);
       results.insertResult(producer, keyId, result);
-      scheduleWrite(producer);
+      scheduleChange(producer, Change.POSITIONS);
       if (result.status() == InputResult.Status.ACCEPTED && producer.waitingInputCount++ == 0) {
         waitingProducers.put(producer.id, producer);
       }

@@ -67,6 +67,9 @@ final class ProducerUpdateLog {
     long lastPosition = reader.readVarint();
     producer.settledPosition = Math.max(producer.settledPosition, reader.readVarint());
     producer.lastRequestTime = Math.max(producer.lastRequestTime, time);
+    // Any input up to here may have an outcome.
+    producer.lastResultPosition = Math.max(producer.lastResultPosition, lastPosition);
+    producer.lastFinalResultPosition = producer.lastResultPosition;
     byte[] checksums = reader.readBytes();
     if (lastPosition > producer.lastPosition) {
       producer.lastPosition = lastPosition;
@@ -116,7 +119,10 @@ final class ProducerUpdateLog {
 
   /** Passes each producer with updates to {@code rowWriter}, and deletes the updates. */
   void compact(Consumer<ProducerRow> rowWriter) {
-    producers.values().forEach(rowWriter);
+    for (ProducerRow producer : producers.values()) {
+      producer.hasUpdates = false;
+      rowWriter.accept(producer);
+    }
     producers.clear();
     while (rowCount > 0) {
       journal.delete(createKey(--rowCount));
@@ -125,7 +131,9 @@ final class ProducerUpdateLog {
   }
 
   private void retainProducer(ProducerRow producer) {
-    if (producers.putIfAbsent(producer.id, producer) == null) {
+    if (!producer.hasUpdates) {
+      producer.hasUpdates = true;
+      producers.put(producer.id, producer);
       compactionBytes += producer.maxRowBytes;
     }
   }

@@ -26,6 +26,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -179,6 +180,22 @@ final class Leadership implements LeaderHost {
             () -> {
               responseMemory.releaseBytes(frame.length);
               caller.session().sendFrame(frame);
+            });
+  }
+
+  @Override
+  public Runnable prepareBatchResponses(List<Caller> callers, List<Response> responses) {
+    byte[][] frames = new byte[callers.size()][];
+    Arrays.setAll(frames, index -> callers.get(index).encodeResponse(responses.get(index)));
+    long byteCount = Arrays.stream(frames).mapToLong(frame -> frame.length).sum();
+    responseMemory.addBytes(byteCount);
+    return () ->
+        engine.runOnLoop(
+            () -> {
+              responseMemory.releaseBytes(byteCount);
+              for (int index = 0; index < frames.length; index++) {
+                callers.get(index).session().sendFrame(frames[index]);
+              }
             });
   }
 

@@ -16,8 +16,10 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.SplitMessage;
+import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,6 +44,9 @@ public final class Partition implements ReplicaListener {
 
   /** About what the objects of a decoded input occupy, however short it is. */
   private static final int MIN_INPUT_BYTES = 128;
+
+  /** Bounds one task of the worker, and the requests that the memory account does not know yet. */
+  private static final int MAX_UNPOSTED_BYTES = 32 << 10;
 
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -91,6 +96,8 @@ public final class Partition implements ReplicaListener {
   private final LogScanner logScanner;
   private final AncestorLogs ancestorLogs;
   private final MemoryAccount requestMemory;
+  private List<PartitionEngine.Arrival> unpostedRequests = new ArrayList<>();
+  private long unpostedBytes;
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
@@ -145,17 +152,41 @@ public final class Partition implements ReplicaListener {
             ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
             : byteCount;
 
+    // Only batches share a task, because handling one writes nothing to the open entry.
+    boolean isBatch = request instanceof Request.Produce;
+    if (!isBatch) {
+      postRequests();
+    }
     if (!isElected) {
       refuseAsFollower(caller);
-    } else if (!isQueueFull(isExternalInput, heapBytes)) {
-      long nowNanos = services.environment().eventLoop().getNanoTime();
-      detectPause(nowNanos);
-      engine.postRequest(caller, request, nowNanos, heapBytes + REQUEST_OVERHEAD_BYTES);
-      lastActiveNanos = nowNanos;
-      requestMemory.addBytes(heapBytes);
-    } else {
+    } else if (isQueueFull(isExternalInput, heapBytes)) {
       refuseForFullQueue(caller);
+    } else {
+      EventLoop eventLoop = services.environment().eventLoop();
+      int queuedBytes = heapBytes + REQUEST_OVERHEAD_BYTES;
+      unpostedRequests.add(
+          new PartitionEngine.Arrival(caller, request, eventLoop.getNanoTime(), queuedBytes));
+      unpostedBytes += queuedBytes;
+      if (!isBatch || unpostedBytes >= MAX_UNPOSTED_BYTES) {
+        postRequests();
+      } else if (unpostedRequests.size() == 1) {
+        eventLoop.execute(this::postRequests);
+      }
     }
+  }
+
+  /** Gives the worker all batches of the event loop's pass at once, so that they share a round. */
+  private void postRequests() {
+    if (unpostedRequests.isEmpty()) {
+      return;
+    }
+    long lastArrivalNanos = unpostedRequests.getLast().nanos();
+    detectPause(lastArrivalNanos);
+    engine.postRequests(unpostedRequests, unpostedBytes);
+    lastActiveNanos = lastArrivalNanos;
+    requestMemory.addBytes(unpostedBytes);
+    unpostedRequests = new ArrayList<>();
+    unpostedBytes = 0;
   }
 
   private void refuseForFullQueue(Caller caller) {
@@ -189,6 +220,7 @@ public final class Partition implements ReplicaListener {
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
+    postRequests();
     this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
     loadSampler.tick(nowNanos, engine.isInRound());
     requestMemory.setUsedBytes(engine.getQueuedBytes());
@@ -234,6 +266,7 @@ public final class Partition implements ReplicaListener {
 
   /** Declares that a virtual clock has jumped to {@code nowNanos}, which is no pause. */
   public void skipIdleTime(long nowNanos) {
+    postRequests();
     lastActiveNanos = nowNanos;
   }
 
@@ -338,6 +371,7 @@ public final class Partition implements ReplicaListener {
 
   @Override
   public void onSteppedDown() {
+    postRequests();
     isElected = false;
     engine.post(engine::onSteppedDown);
   }
@@ -466,9 +500,11 @@ public final class Partition implements ReplicaListener {
   }
 
   private boolean isQueueFull(boolean isExternalInput, int heapBytes) {
-    long queuedBytes = engine.getQueuedBytes();
+    long queuedBytes = engine.getQueuedBytes() + unpostedBytes;
     long maxInputBytes = services.settings().maxQueuedInputBytes();
-    requestMemory.setUsedBytes(queuedBytes);
+    if (unpostedRequests.isEmpty()) {
+      requestMemory.setUsedBytes(queuedBytes);
+    }
     if (isExternalInput && heapBytes > MAX_SMALL_INPUT_BYTES) {
       return queuedBytes >= maxInputBytes - maxInputBytes / 4 || requestMemory.isThirdExhausted();
     }

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener {
 
+  /** A request, and when it reached the node. */
+  record Arrival(Caller caller, Request.ToPartition request, long nanos, int byteCount) {}
+
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -115,19 +118,27 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         });
   }
 
-  void postRequest(Caller caller, Request.ToPartition request, long arrivalNanos, int byteCount) {
+  /** Posts {@code requests}, which occupy {@code byteCount} bytes, as one task. */
+  void postRequests(List<Arrival> requests, long byteCount) {
     mailboxRequestBytes.addAndGet(byteCount);
     post(
         () -> {
-          // The sender of a message may already run a version whose messages this one cannot read.
-          if (leadership == null || (caller.session().isPeer() && partition.hasOutdatedLeader())) {
-            runOnLoop(() -> partition.refuseAsFollower(caller));
-          } else {
-            leadership.handleRequest(caller, request, arrivalNanos, byteCount);
+          requests.forEach(this::handleRequest);
+          if (leadership != null) {
             leaderQueuedBytes = leadership.getLeader().getQueuedInputBytes();
           }
           mailboxRequestBytes.addAndGet(-byteCount);
         });
+  }
+
+  private void handleRequest(Arrival arrival) {
+    Caller caller = arrival.caller();
+    // The sender of a message may already run a version whose messages this one cannot read.
+    if (leadership == null || (caller.session().isPeer() && partition.hasOutdatedLeader())) {
+      runOnLoop(() -> partition.refuseAsFollower(caller));
+    } else {
+      leadership.handleRequest(caller, arrival.request(), arrival.nanos(), arrival.byteCount());
+    }
   }
 
   synchronized long getIdleNanos() {

@@ -13,6 +13,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,15 @@ public interface LeaderHost extends CallOwner {
 
   /** Encodes {@code response}, and returns the action that sends it. */
   Runnable prepareResponse(Caller caller, Response response);
+
+  /** Like {@link #prepareResponse} for each caller and the response at its index, in order. */
+  default Runnable prepareBatchResponses(List<Caller> callers, List<Response> responses) {
+    List<Runnable> actions = new ArrayList<>();
+    for (Caller caller : callers) {
+      actions.add(prepareResponse(caller, responses.get(actions.size())));
+    }
+    return () -> actions.forEach(Runnable::run);
+  }
 
   /** Returns the account of the responses and messages that have not reached their connections. */
   MemoryAccount getResponseMemory();

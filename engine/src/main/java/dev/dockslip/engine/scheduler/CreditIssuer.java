@@ -1,5 +1,6 @@
 package dev.dockslip.engine.scheduler;
 
+import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.protocol.message.Credit;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ public final class CreditIssuer {
 
   /** What is known of one sender's requests. */
   public static final class Sender {
+    /** The row that the sender's last batch has used, which spares the next one a look-up. */
+    public @Nullable ProducerRow producer;
+
     private final boolean sendsSingleEvents;
     private int queuedCount;
     private long periodNanos;
