@@ -2,6 +2,7 @@ package dev.dockslip.engine.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.EngineLimits;
@@ -111,6 +112,27 @@ class ProducerUpdateLogTest {
     fixture.runUntilIdle(leader);
 
     assertThat(openProducer(0).lastPosition()).isEqualTo(2);
+  }
+
+  @Test
+  void successorFindsAndDeletesAnOutcomeThatOnlyAnUpdateCovers() {
+    KeyedHandler<byte[]> replier = (context, event) -> context.reply(Codec.bytes(), event);
+    leader = fixture.createSuccessor(replier);
+    openProducer(0);
+    submitBatch(0, 0, 0, 0, 0);
+    commitWithAnotherProducer();
+    submitBatch(0, 0, 0, 1, 0);
+    commitWithAnotherProducer();
+    assertThat(countRows(Table.PRODUCER_UPDATES)).isEqualTo(1);
+
+    leader = fixture.createSuccessor(replier);
+    assertThat(resendInputs(0, 1, /* payloadOffset= */ 0))
+        .extracting(InputResult::status)
+        .containsExactly(InputResult.Status.REPLIED);
+
+    submitBatch(0, 1, /* settledPosition= */ 1, 1, 0);
+    fixture.runUntilIdle(leader);
+    assertThat(countRows(Table.INPUT_RESULT)).isZero();
   }
 
   private Response.ProducerState openProducer(int producer) {
