@@ -13,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * exceeds {@link EngineLimits#fullEntryBytes} by one step at most.
  */
 public final class Journal implements RowReader, RowWriter {
-
-  private static final int MIN_DEFERRED_COMPRESSION_BYTES = 128 << 10;
 
   /** Follows a leader's writes. It is called before each one, and must not write. */
   public interface WriteListener {
@@ -46,7 +43,6 @@ public final class Journal implements RowReader, RowWriter {
   private final ByteWriter patch = new ByteWriter();
   private final List<Runnable> sealActions = new ArrayList<>();
   private final EntryFormat format = new EntryFormat();
-  private final EntryFormat eventLoopFormat = new EntryFormat();
   private final ByteWriter operations = new ByteWriter(1024);
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private List<Runnable> effects = new ArrayList<>();
@@ -305,12 +301,13 @@ public final class Journal implements RowReader, RowWriter {
         || uncommittedEntries.size() >= limits.maxUncommittedEntryCount();
   }
 
-  /**
-   * Closes the open entry and returns the supplier of its command, to be called once on the event
-   * loop. A large entry means that this partition's one thread is the bottleneck, as with a hot
-   * key, so the supplier compresses it.
-   */
-  public Supplier<byte[]> sealEntry() {
+  /** Returns whether an entry is uncommitted, and no action waits for the seal of the open one. */
+  public boolean allowsDeferredSeal() {
+    return !uncommittedEntries.isEmpty() && sealActions.isEmpty();
+  }
+
+  /** Closes the open entry and returns its command. */
+  public byte[] sealEntry() {
     sealActions.forEach(Runnable::run);
     sealActions.clear();
     header.save(this);
@@ -322,14 +319,7 @@ public final class Journal implements RowReader, RowWriter {
           "a log entry has %d bytes; maxEntryBytes is %d"
               .formatted(length, limits.maxEntryBytes()));
     }
-    Supplier<byte[]> command;
-    if (length < MIN_DEFERRED_COMPRESSION_BYTES) {
-      byte[] encoded = format.encode(operations.getBuffer(), length);
-      command = () -> encoded;
-    } else {
-      byte[] copy = operations.toByteArray();
-      command = () -> eventLoopFormat.encode(copy, length);
-    }
+    byte[] command = format.encode(operations.getBuffer(), length);
     operations.clear();
     uncommittedEntries.add(new UncommittedEntry(length, effects));
     uncommittedMemory.addBytes(length);

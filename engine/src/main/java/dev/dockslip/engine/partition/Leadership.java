@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +142,7 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public void propose(Supplier<byte[]> command) {
+  public void propose(byte[] command) {
     engine.proposeCommand(term, command, List.copyOf(commitActions));
     commitActions.clear();
   }

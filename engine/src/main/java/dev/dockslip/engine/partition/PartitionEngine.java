@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.DecodedEntry;
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
@@ -30,7 +31,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,12 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A deferred entry is sealed this long before the node's next release of proposals. */
+  private static final long SEAL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** From this fraction of a full entry on, an entry's fixed costs no longer matter. */
+  private static final int FULL_BYTES_PER_DEFERRED_BYTE = 4;
+
   /** The threads of handlers that wait for this monitor or hold it, to read rows. */
   final Set<Long> readingThreadIds = ConcurrentHashMap.newKeySet();
 
@@ -60,6 +66,16 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
   private volatile @Nullable Long rowsFullSinceNanos;
+
+  /** Whether the open entry has outlasted a round. */
+  private boolean isEntryDeferred;
+
+  /** Counts the proposals, so that a timer can tell whether its entry is still open. */
+  private final AtomicLong proposalCount = new AtomicLong();
+
+  /** Set for a round at the end of a deferral, and by a commit, which may advance the release. */
+  private boolean mustSealEntry;
+
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
   private @Nullable Leadership leadership;
@@ -113,6 +129,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     post(
         () -> {
           if (splitRole != null && !getRows().isFull()) {
+            if (isEntryDeferred) {
+              splitRole.proposeEntry();
+            }
             splitRole.getSplits().handleMessage(nodeId, message);
           }
         });
@@ -290,9 +309,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   /** Proposes an entry that the rows include already. If it commits, {@code commitActions} run. */
-  void proposeCommand(long term, Supplier<byte[]> command, List<Runnable> commitActions) {
+  void proposeCommand(long term, byte[] command, List<Runnable> commitActions) {
+    isEntryDeferred = false;
+    proposalCount.incrementAndGet();
     getRows().addSpeculativeEntry(term, commitActions);
-    runOnLoop(() -> partition.getReplica().propose(term, command.get()));
+    runOnLoop(() -> partition.getReplica().propose(term, command));
   }
 
   /** Queues {@code action} for the event loop. */
@@ -306,6 +327,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   @Override
   public void onProposalCommitted(long index) {
+    mustSealEntry = true;
     if (leadership != null) {
       leadership.getLeader().onEntryCommitted(index);
     } else if (splitRole != null) {
@@ -385,20 +407,26 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private void endRound() {
     isInRound = false;
 
+    isEntryDeferred = leadership != null && tryDeferEntry();
+    mustSealEntry = false;
     if (leadership != null) {
       PartitionProcessor leader = leadership.getLeader();
-      leader.proposeEntry();
+      if (isEntryDeferred) {
+        leader.deferEntry();
+      } else {
+        leader.proposeEntry();
+      }
       leaderQueuedBytes = leader.getQueuedInputBytes();
       nextRoundNanos = leader.getNextRoundNanos();
     }
     switchApplicationIfNeeded();
-    boolean hasSplitWork = advanceSplits();
+    boolean hasSplitWork = !isEntryDeferred && advanceSplits();
     WorkClass readyClass =
         leadership != null && mayStartRun() ? leadership.getLeader().findReadyClass() : null;
     if (readyClass == null && hasSplitWork) {
       readyClass = WorkClass.MAINTENANCE;
     }
-    if (rows != null) {
+    if (rows != null && !isEntryDeferred) {
       rows.startCheckpointIfNeeded();
     }
     if (rows == null || !rows.isFull()) {
@@ -410,6 +438,37 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     permit.endRound(/* needsPermit= */ readyClass != null);
     if (readyClass == WorkClass.OBLIGATION || !mailbox.isEmpty()) {
       wakeAction.run();
+    }
+  }
+
+  /**
+   * Keeps the entry open while it would only wait for the node's next release of proposals, because
+   * each entry costs every replica as much as several events. See journal/deferred-entries.md.
+   */
+  private boolean tryDeferEntry() {
+    SplitRole role = requireNonNull(splitRole);
+    Journal journal = role.getJournal();
+    long delayNanos = partition.getReplica().getProposalDelayNanos() - SEAL_MARGIN_NANOS;
+    if (delayNanos <= 0
+        || mustSealEntry
+        || !journal.allowsDeferredSeal()
+        || journal.getOpenEntryBytes() * FULL_BYTES_PER_DEFERRED_BYTE
+            >= services.settings().limits().fullEntryBytes()
+        || role.getSplits().needsTicks()
+        || role.getSplits().hasWork()) {
+      return false;
+    }
+    if (!isEntryDeferred) {
+      long previousCount = proposalCount.get();
+      runOnLoop(() -> eventLoop.schedule(delayNanos, () -> endDeferral(previousCount)));
+    }
+    return true;
+  }
+
+  /** Called on the event loop. */
+  private void endDeferral(long previousCount) {
+    if (proposalCount.get() == previousCount) {
+      post(() -> mustSealEntry = true);
     }
   }
 

@@ -55,8 +55,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term of leadership of one partition. It works in rounds, and each round becomes one log
- * entry, so batches grow with load and an idle partition adds no delay:
+ * One term of leadership of one partition. It works in rounds, and one or more rounds become one
+ * log entry, so batches grow with load and an idle partition adds no delay:
  *
  * <ol>
  *   <li>requests, commits and call results that have arrived are handled;
@@ -312,6 +312,11 @@ public final class PartitionProcessor {
       timers.saveProgress();
       context.host().propose(journal.sealEntry());
     }
+  }
+
+  /** Ends a round without {@link #proposeEntry}, which a later round must call. */
+  public void deferEntry() {
+    clients.sendQueries();
   }
 
   /** Returns the most urgent class of which another round could take a step at once, or null. */

@@ -466,6 +466,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public long getProposalDelayNanos() {
+    return host.proposals.getReleaseDelayNanos();
+  }
+
+  @Override
   public boolean appendCommand(long term, byte[] command) {
     boolean isAppended = isRunning() && raft.propose(term, command);
     if (isAppended) {

@@ -45,7 +45,7 @@ final class ProposalBatcher {
 
   private long maxIntervalNanos;
   private long lastReleaseNanos;
-  private long nextReleaseNanos;
+  private volatile long nextReleaseNanos;
   private boolean isReleaseScheduled;
   private boolean isNextExpedited;
   private boolean wasLastExpedited;
@@ -74,6 +74,11 @@ final class ProposalBatcher {
       setInterval(0);
       scheduleRelease();
     }
+  }
+
+  /** Returns the time until the next release, unless a commit brings it forward. Thread-safe. */
+  long getReleaseDelayNanos() {
+    return nextReleaseNanos - loop.getNanoTime();
   }
 
   /** Reports that {@code proposer} has committed its whole log, or no longer leads. */

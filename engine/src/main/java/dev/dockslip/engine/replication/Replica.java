@@ -18,6 +18,13 @@ public interface Replica {
   /** Asks that the command which this task proposes next does not wait for others. */
   default void expediteProposal() {}
 
+  /**
+   * Returns how long a command that is proposed now is expected to wait for others. Thread-safe.
+   */
+  default long getProposalDelayNanos() {
+    return 0;
+  }
+
   /** Reports that delivered entries up to {@code index} are applied, so that more can follow. */
   void acknowledgeApplied(long index);
 

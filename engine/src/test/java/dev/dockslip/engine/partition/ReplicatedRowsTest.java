@@ -37,8 +37,7 @@ class ReplicatedRowsTest {
           SectionedRow.of(journal.get(key)),
           SectionedRow.of(createValue(index)),
           Integer.MAX_VALUE);
-      rows.applyEntries(
-          List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
+      rows.applyEntries(List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry())));
     }
 
     assertThat(store.getCheckpoint().index()).isGreaterThan(100);
@@ -57,8 +56,7 @@ class ReplicatedRowsTest {
         journal.delete(
             Table.TIMER_HINT.startKey().writeLong(index).writeLong(rowIndex).toByteArray());
       }
-      rows.applyEntries(
-          List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
+      rows.applyEntries(List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry())));
     }
 
     assertThat(store.getCheckpoint().index()).isPositive();
