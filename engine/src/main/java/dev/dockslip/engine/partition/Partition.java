@@ -48,6 +48,11 @@ public final class Partition implements ReplicaListener {
   /** Bounds one task of the worker, and the requests that the memory account does not know yet. */
   private static final int MAX_UNPOSTED_BYTES = 32 << 10;
 
+  private static final long POST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  /** Leaves the worker time to load the rows and run the batches before the release. */
+  private static final long POST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -98,6 +103,7 @@ public final class Partition implements ReplicaListener {
   private final MemoryAccount requestMemory;
   private List<PartitionEngine.Arrival> unpostedRequests = new ArrayList<>();
   private long unpostedBytes;
+  private long lastPostNanos;
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
@@ -138,6 +144,7 @@ public final class Partition implements ReplicaListener {
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     lastActiveNanos = nextReclamationNanos;
     staleLeaderEndNanos = nextReclamationNanos;
+    lastPostNanos = nextReclamationNanos - POST_INTERVAL_NANOS;
     maxDirtyBytes = services.maxDirtyBytes();
     engine = new PartitionEngine(this, services);
   }
@@ -170,12 +177,36 @@ public final class Partition implements ReplicaListener {
       if (!isBatch || unpostedBytes >= MAX_UNPOSTED_BYTES) {
         postRequests();
       } else if (unpostedRequests.size() == 1) {
-        eventLoop.execute(this::postRequests);
+        schedulePost(eventLoop);
       }
     }
   }
 
-  /** Gives the worker all batches of the event loop's pass at once, so that they share a round. */
+  /**
+   * The batches of one pass of the event loop share a round. While their entry would wait for the
+   * node's next release of proposals anyway, so do those of an interval.
+   */
+  private void schedulePost(EventLoop eventLoop) {
+    long delayNanos =
+        Math.min(
+            lastPostNanos + POST_INTERVAL_NANOS - eventLoop.getNanoTime(),
+            replica.getProposalDelayNanos() - POST_MARGIN_NANOS);
+    List<PartitionEngine.Arrival> requests = unpostedRequests;
+    Runnable postAction = () -> postIfCurrent(requests);
+    if (delayNanos > 0) {
+      eventLoop.schedule(delayNanos, postAction);
+    } else {
+      eventLoop.execute(postAction);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void postIfCurrent(List<PartitionEngine.Arrival> requests) {
+    if (requests == unpostedRequests) {
+      postRequests();
+    }
+  }
+
   private void postRequests() {
     if (unpostedRequests.isEmpty()) {
       return;
@@ -184,6 +215,7 @@ public final class Partition implements ReplicaListener {
     detectPause(lastArrivalNanos);
     engine.postRequests(unpostedRequests, unpostedBytes);
     lastActiveNanos = lastArrivalNanos;
+    lastPostNanos = services.environment().eventLoop().getNanoTime();
     requestMemory.addBytes(unpostedBytes);
     unpostedRequests = new ArrayList<>();
     unpostedBytes = 0;
@@ -343,6 +375,8 @@ public final class Partition implements ReplicaListener {
       replayStartNanos = services.environment().eventLoop().getNanoTime();
     }
     engine.post(() -> engine.applyEntries(entries));
+    // A commit may advance the release.
+    postRequests();
   }
 
   @Override
