@@ -140,8 +140,8 @@ public final class LogGenerator {
 
   private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink, Session {
     @Override
-    public void propose(byte[] command) {
-      proposals.add(command);
+    public void propose(Supplier<byte[]> command) {
+      proposals.add(command.get());
     }
 
     @Override

@@ -11,8 +11,10 @@ import dev.dockslip.storage.state.RowReader;
 import dev.dockslip.storage.state.RowVisitor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * exceeds {@link EngineLimits#fullEntryBytes} by one step at most.
  */
 public final class Journal implements RowReader, RowWriter {
+
+  private static final int MIN_DEFERRED_COMPRESSION_BYTES = 128 << 10;
 
   /** Follows a leader's writes. It is called before each one, and must not write. */
   public interface WriteListener {
@@ -43,10 +47,16 @@ public final class Journal implements RowReader, RowWriter {
   private final ByteWriter patch = new ByteWriter();
   private final List<Runnable> sealActions = new ArrayList<>();
   private final EntryFormat format = new EntryFormat();
+  private final EntryFormat eventLoopFormat = new EntryFormat();
   private final ByteWriter operations = new ByteWriter(1024);
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private List<Runnable> effects = new ArrayList<>();
   private long reservedBytes;
+  private int lastPatchKeyHash;
+
+  /** The open entry's patches that have the key of their predecessor, minus its other patches. */
+  private int repeatedPatchBalance;
+
   private long committedIndex;
   private boolean isHeaderDirty;
   private @Nullable WriteListener writeListener;
@@ -166,6 +176,9 @@ public final class Journal implements RowReader, RowWriter {
         .writeBytes(key)
         .writeVarint(patchBytes)
         .writeRaw(patch.getBuffer(), 0, patchBytes);
+    int keyHash = Arrays.hashCode(key);
+    repeatedPatchBalance += keyHash == lastPatchKeyHash ? 1 : -1;
+    lastPatchKeyHash = keyHash;
     DecodedEntry.storePatchedRow(cache, key, before, after);
     return patchBytes;
   }
@@ -306,8 +319,12 @@ public final class Journal implements RowReader, RowWriter {
     return !uncommittedEntries.isEmpty() && sealActions.isEmpty();
   }
 
-  /** Closes the open entry and returns its command. */
-  public byte[] sealEntry() {
+  /**
+   * Closes the open entry and returns the supplier of its command, to be called once on the event
+   * loop. The supplier compresses a large entry of a hot key, whose one thread is the bottleneck.
+   * Other entries would make the event loop the bottleneck of a node with many cores.
+   */
+  public Supplier<byte[]> sealEntry() {
     sealActions.forEach(Runnable::run);
     sealActions.clear();
     header.save(this);
@@ -319,8 +336,16 @@ public final class Journal implements RowReader, RowWriter {
           "a log entry has %d bytes; maxEntryBytes is %d"
               .formatted(length, limits.maxEntryBytes()));
     }
-    byte[] command = format.encode(operations.getBuffer(), length);
+    Supplier<byte[]> command;
+    if (length < MIN_DEFERRED_COMPRESSION_BYTES || repeatedPatchBalance <= 0) {
+      byte[] encoded = format.encode(operations.getBuffer(), length);
+      command = () -> encoded;
+    } else {
+      byte[] copy = operations.toByteArray();
+      command = () -> eventLoopFormat.encode(copy, length);
+    }
     operations.clear();
+    repeatedPatchBalance = 0;
     uncommittedEntries.add(new UncommittedEntry(length, effects));
     uncommittedMemory.addBytes(length);
     effects = new ArrayList<>();

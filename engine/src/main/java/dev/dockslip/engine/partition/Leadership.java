@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +143,7 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public void propose(byte[] command) {
+  public void propose(Supplier<byte[]> command) {
     engine.proposeCommand(term, command, List.copyOf(commitActions));
     commitActions.clear();
   }

@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -309,11 +310,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   /** Proposes an entry that the rows include already. If it commits, {@code commitActions} run. */
-  void proposeCommand(long term, byte[] command, List<Runnable> commitActions) {
+  void proposeCommand(long term, Supplier<byte[]> command, List<Runnable> commitActions) {
     isEntryDeferred = false;
     proposalCount.incrementAndGet();
     getRows().addSpeculativeEntry(term, commitActions);
-    runOnLoop(() -> partition.getReplica().propose(term, command));
+    runOnLoop(() -> partition.getReplica().propose(term, command.get()));
   }
 
   /** Queues {@code action} for the event loop. */

@@ -15,12 +15,13 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link PartitionProcessor} needs from its partition and node. */
 public interface LeaderHost extends CallOwner {
-  /** Proposes a log entry in the leader's term. */
-  void propose(byte[] command);
+  /** Proposes a log entry in the leader's term. {@code command} is called on the event loop. */
+  void propose(Supplier<byte[]> command);
 
   /** Asks that the entry which is being sealed does not wait for those of other partitions. */
   default void expediteProposal() {}

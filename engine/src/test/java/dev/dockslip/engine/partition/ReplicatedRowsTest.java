@@ -37,7 +37,8 @@ class ReplicatedRowsTest {
           SectionedRow.of(journal.get(key)),
           SectionedRow.of(createValue(index)),
           Integer.MAX_VALUE);
-      rows.applyEntries(List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry())));
+      rows.applyEntries(
+          List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
     }
 
     assertThat(store.getCheckpoint().index()).isGreaterThan(100);
@@ -56,7 +57,8 @@ class ReplicatedRowsTest {
         journal.delete(
             Table.TIMER_HINT.startKey().writeLong(index).writeLong(rowIndex).toByteArray());
       }
-      rows.applyEntries(List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry())));
+      rows.applyEntries(
+          List.of(new Entry(index, 1, Entry.Type.COMMAND, journal.sealEntry().get())));
     }
 
     assertThat(store.getCheckpoint().index()).isPositive();

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Hosts the successive leaders of one partition, in virtual time and without replication. */
 public final class LeaderFixture {
@@ -197,7 +198,8 @@ public final class LeaderFixture {
     }
 
     @Override
-    public void propose(byte[] command) {
+    public void propose(Supplier<byte[]> commandSupplier) {
+      byte[] command = commandSupplier.get();
       proposals.add(command);
     }
 
