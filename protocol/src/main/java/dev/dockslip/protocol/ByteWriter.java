@@ -67,12 +67,15 @@ public final class ByteWriter {
   /** Writes {@code value} as an unsigned LEB128 number: one byte below 128, ten if negative. */
   public ByteWriter writeVarint(long value) {
     ensureCapacity(MAX_VARINT_BYTES);
+    byte[] target = buffer;
+    int offset = size;
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (remaining | 0x80);
+      target[offset++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    buffer[size++] = (byte) remaining;
+    target[offset] = (byte) remaining;
+    size = offset + 1;
     return this;
   }
 
@@ -84,17 +87,26 @@ public final class ByteWriter {
     return value == null ? writeBoolean(false) : writeBoolean(true).writeBytes(value);
   }
 
-  @SuppressWarnings("deprecation") // This getBytes copies the low bytes, and allocates nothing.
   public ByteWriter writeString(String value) {
-    if (!isShortAscii(value)) {
-      return writeBytes(value.getBytes(UTF_8));
-    }
     int length = value.length();
-    ensureCapacity(1 + length);
-    buffer[size] = (byte) length;
-    value.getBytes(0, length, buffer, size + 1);
-    size += 1 + length;
-    return this;
+    if (length < 0x80) {
+      // One pass copies the characters and finds out whether they were all ASCII.
+      ensureCapacity(1 + length);
+      byte[] target = buffer;
+      int offset = size + 1;
+      int usedBits = 0;
+      for (int index = 0; index < length; index++) {
+        char character = value.charAt(index);
+        usedBits |= character;
+        target[offset + index] = (byte) character;
+      }
+      if (usedBits < 0x80) {
+        target[size] = (byte) length;
+        size = offset + length;
+        return this;
+      }
+    }
+    return writeBytes(value.getBytes(UTF_8));
   }
 
   /** Returns the size of {@link #writeString}. */
@@ -143,9 +155,21 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /**
+   * Like {@link #toByteArray}, without a copy of a full buffer. The writer must not be used again.
+   */
+  public byte[] finishBytes() {
+    return size == buffer.length ? buffer : toByteArray();
+  }
+
   /** Empties the writer, and keeps its capacity up to {@link #MAX_RETAINED_BYTES}. */
   public ByteWriter clear() {
-    if (buffer.length > MAX_RETAINED_BYTES) {
+    return clear(MAX_RETAINED_BYTES);
+  }
+
+  /** Empties the writer, and keeps its capacity up to {@code maxRetainedBytes}. */
+  public ByteWriter clear(int maxRetainedBytes) {
+    if (buffer.length > maxRetainedBytes) {
       buffer = new byte[0];
     }
     size = 0;

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class CodecScope {
   private static final ThreadLocal<CodecScope> CURRENT = ThreadLocal.withInitial(CodecScope::new);
 
+  /** A larger value grows a buffer of its own. */
+  private static final int BUFFER_BYTES = 2048;
+
   /** Callers compare these counters before and after an operation. */
   int encodingCount;
 
@@ -21,6 +24,11 @@ public final class CodecScope {
 
   private @Nullable Consumer<String> ambiguityListener;
   private @Nullable Consumer<JsonCodec<?>> encodingListener;
+
+  private byte @Nullable [] buffer;
+
+  /** The encodings in progress. Only the outermost one uses {@link #buffer}. */
+  private int encodingDepth;
 
   private CodecScope() {}
 
@@ -55,6 +63,18 @@ public final class CodecScope {
     } finally {
       scope.encodingListener = null;
     }
+  }
+
+  /** Returns a buffer that the caller may use until it calls {@link #releaseBuffer}. */
+  byte[] acquireBuffer() {
+    if (buffer == null) {
+      buffer = new byte[BUFFER_BYTES];
+    }
+    return encodingDepth++ == 0 ? buffer : new byte[0];
+  }
+
+  void releaseBuffer() {
+    encodingDepth--;
   }
 
   boolean isLegacy() {

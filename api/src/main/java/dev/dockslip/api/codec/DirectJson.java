@@ -12,15 +12,9 @@ import tools.jackson.databind.ObjectMapper;
  * decides. See journal/direct-json.md.
  */
 final class DirectJson {
-  /** Bounds what a small value pays for following a large one. */
-  private static final int MAX_INITIAL_CAPACITY = 1024;
-
   private final BoundedJsonFactory parsers;
   private final @Nullable DirectReader reader;
   private final DirectWriters.@Nullable Writer writer;
-
-  /** Only grows, so that threads rarely write it. Any value is correct. */
-  private int initialCapacity;
 
   DirectJson(Class<?> type) {
     ObjectMapper mapper = Mappers.getMapper(Usage.MESSAGE);
@@ -62,17 +56,16 @@ final class DirectJson {
     if (writer == null) {
       return null;
     }
-    JsonOutput output = new JsonOutput(initialCapacity);
+    CodecScope scope = CodecScope.getCurrent();
+    JsonOutput output = new JsonOutput(scope.acquireBuffer());
     try {
       writer.writeValue(output, value);
+      return output.toByteArray();
     } catch (RuntimeException unusualValue) {
       return null;
+    } finally {
+      scope.releaseBuffer();
     }
-    byte[] bytes = output.toByteArray();
-    if (initialCapacity < Math.min(bytes.length, MAX_INITIAL_CAPACITY)) {
-      initialCapacity = Math.min(bytes.length, MAX_INITIAL_CAPACITY);
-    }
-    return bytes;
   }
 
   private static <R> @Nullable R callOrNull(Supplier<@Nullable R> analysis) {

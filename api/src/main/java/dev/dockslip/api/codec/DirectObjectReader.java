@@ -121,7 +121,11 @@ final class DirectObjectReader {
       }
       presentMask |= 1L << property.index;
       parser.nextToken();
-      values[property.index] = property.reader.readValue(parser);
+      // The test spares most values a megamorphic call.
+      values[property.index] =
+          property.reader instanceof DirectScalarReader scalar
+              ? scalar.readValue(parser)
+              : property.reader.readValue(parser);
     }
     if ((presentMask & requiredMask) != requiredMask) {
       throw new MismatchException();

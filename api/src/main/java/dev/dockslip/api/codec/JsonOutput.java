@@ -17,6 +17,11 @@ final class JsonOutput {
     bytes = new byte[capacity + MAX_LONG_BYTES];
   }
 
+  /** Writes over the contents of {@code buffer}, until that is too small. */
+  JsonOutput(byte[] buffer) {
+    bytes = buffer;
+  }
+
   void writeByte(char value) {
     ensureCapacity(1);
     bytes[size++] = (byte) value;
@@ -60,7 +65,24 @@ final class JsonOutput {
   }
 
   void writeString(String text) {
-    int usedBits = 0;
+    int length = text.length();
+    ensureCapacity(Math.addExact(length, 2));
+    byte[] target = bytes;
+    int offset = size + 1;
+    for (int index = 0; index < length; index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character >= 0x80 || character == '"' || character == '\\') {
+        writeUnusualString(text);
+        return;
+      }
+      target[offset + index] = (byte) character;
+    }
+    target[size] = '"';
+    target[offset + length] = '"';
+    size += length + 2;
+  }
+
+  private void writeUnusualString(String text) {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character < ' '
@@ -70,14 +92,9 @@ final class JsonOutput {
         writeRaw(Mappers.getMapper(Usage.MESSAGE).writeValueAsBytes(text));
         return;
       }
-      usedBits |= character;
     }
     writeByte('"');
-    if (usedBits < 0x80) {
-      writeAscii(text);
-    } else {
-      writeRaw(text.getBytes(UTF_8));
-    }
+    writeRaw(text.getBytes(UTF_8));
     writeByte('"');
   }
 

@@ -13,9 +13,6 @@ import tools.jackson.databind.ObjectMapper;
  * the rules for changed classes are Jackson's.
  */
 final class PackedCodec<T> {
-  /** Bounds what a small value pays for following a large one. */
-  private static final int MAX_INITIAL_CAPACITY = 4096;
-
   private final JsonCodec<T> json;
   private final Proof proof;
   private final Layout layout;
@@ -23,9 +20,6 @@ final class PackedCodec<T> {
 
   /** False if the type as a whole is embedded JSON, which needs its markers. */
   private final boolean hasLayout;
-
-  /** Only grows, so that threads rarely write it. Any value is correct. */
-  private int initialCapacity;
 
   PackedCodec(Class<T> type, JsonCodec<T> json) {
     this.json = json;
@@ -79,23 +73,25 @@ final class PackedCodec<T> {
     if (!hasLayout || !proof.covers(value, traversal)) {
       return null;
     }
-    PackedWriter writer = PackedValue.startValue(version, initialCapacity);
-    writer.writeRaw(schema);
+    CodecScope scope = CodecScope.getCurrent();
+    PackedWriter writer = new PackedWriter(scope.acquireBuffer());
+    byte[] bytes;
     try {
+      PackedValue.writeHeader(writer, version);
+      writer.writeRaw(schema);
       layout.writeValue(writer, value);
+      bytes = writer.toByteArray();
     } catch (Layout.MismatchException mismatch) {
       return null;
+    } finally {
+      scope.releaseBuffer();
     }
-    byte[] bytes = writer.toByteArray();
     if (traversal.needsRoundTrip()) {
       T copy = unpackFields(bytes, version);
       if (copy == null) {
         return null;
       }
       json.compareValues(value, copy);
-    }
-    if (initialCapacity < Math.min(bytes.length, MAX_INITIAL_CAPACITY)) {
-      initialCapacity = Math.min(bytes.length, MAX_INITIAL_CAPACITY);
     }
     return bytes;
   }

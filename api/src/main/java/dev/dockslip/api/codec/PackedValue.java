@@ -15,9 +15,13 @@ record PackedValue(int version, TokenBuffer tokens) {
   /** Returns a writer that expects the schema. */
   static PackedWriter startValue(int version, int capacity) {
     PackedWriter writer = new PackedWriter(capacity);
+    writeHeader(writer, version);
+    return writer;
+  }
+
+  static void writeHeader(PackedWriter writer, int version) {
     writer.writeRaw(MAGIC);
     writer.writeCount(version);
-    return writer;
   }
 
   /** Consumes what {@link #startValue} wrote, or returns 0. */

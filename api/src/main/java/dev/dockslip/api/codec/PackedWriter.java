@@ -21,7 +21,12 @@ final class PackedWriter {
   private int size;
 
   PackedWriter(int capacity) {
-    bytes = new byte[capacity];
+    this(new byte[capacity]);
+  }
+
+  /** Writes over the contents of {@code buffer}, until that is too small. */
+  PackedWriter(byte[] buffer) {
+    bytes = buffer;
   }
 
   void writeByte(int value) {
@@ -74,25 +79,32 @@ final class PackedWriter {
   }
 
   /** Writes Latin-1 or, flagged, UTF-16, like the JDK. Both preserve unpaired surrogates. */
-  @SuppressWarnings("deprecation") // getBytes copies the low bytes, which is Latin-1.
   void writeString(@Nullable String text) {
     if (text == null) {
       writeNull();
       return;
     }
+    int startOffset = size;
     int length = text.length();
+    writeLength(length, /* flag= */ false);
+    int offset = reserveBytes(length);
+    byte[] target = bytes;
     int usedBits = 0;
     for (int index = 0; index < length; index++) {
-      usedBits |= text.charAt(index);
+      char character = text.charAt(index);
+      usedBits |= character;
+      target[offset + index] = (byte) character;
     }
-    boolean isWide = usedBits > 0xff;
-    writeLength(length, isWide);
-    int offset = reserveBytes(isWide ? Character.BYTES * length : length);
-    if (!isWide) {
-      text.getBytes(0, length, bytes, offset);
-      return;
+    if (usedBits > 0xff) {
+      size = startOffset;
+      writeWideString(text);
     }
-    for (int index = 0; index < length; index++) {
+  }
+
+  private void writeWideString(String text) {
+    writeLength(text.length(), /* flag= */ true);
+    int offset = reserveBytes(Character.BYTES * text.length());
+    for (int index = 0; index < text.length(); index++) {
       CHARS.set(bytes, offset + Character.BYTES * index, text.charAt(index));
     }
   }
@@ -102,9 +114,8 @@ final class PackedWriter {
     System.arraycopy(source, 0, bytes, offset, source.length);
   }
 
-  /** Ends the writing. */
   byte[] toByteArray() {
-    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    return Arrays.copyOf(bytes, size);
   }
 
   private int reserveBytes(int count) {

@@ -107,9 +107,10 @@ public record Invocation(
 
   public ByteWriter writeTo(ByteWriter writer) {
     trigger.writeTo(writer.writeVarint(id).writeVarint(time).writeVarint(clockUncertainty));
-    writer.writeList(calls, JournaledCall::writeTo);
-    if (!calls.isEmpty()) {
-      pin.writeTo(writer);
+    if (calls.isEmpty()) {
+      writer.writeVarint(0);
+    } else {
+      pin.writeTo(writer.writeList(calls, JournaledCall::writeTo));
     }
     return writer.writeVarint(failureCount).writeBoolean(redriven);
   }

@@ -16,11 +16,11 @@ public final class KeyId {
     this.keyType = keyType;
     this.key = key;
     rowKey =
-        new ByteWriter(keyType.length() + key.length() + 16)
+        new ByteWriter(keyType.length() + key.length() + 3)
             .writeByte(RowCache.POINT_ROW_TAG)
             .writeString(keyType)
             .writeString(key)
-            .toByteArray();
+            .finishBytes();
   }
 
   public static KeyId readFrom(ByteReader reader) {

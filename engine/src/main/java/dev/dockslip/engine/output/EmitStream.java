@@ -12,6 +12,8 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -248,10 +250,11 @@ public final class EmitStream {
    * They all have one history id.
    */
   public byte[] readEmits(long afterSequence, int maxBytes) {
-    ByteWriter emits = new ByteWriter(0);
+    List<ByteBuffer> parts = new ArrayList<>();
+    int byteCount = 0;
     long sequence = afterSequence;
     long endSequence = Math.min(committedSequence, history.getRangeEnd(afterSequence + 1));
-    while (sequence < endSequence && emits.getSize() < maxBytes) {
+    while (sequence < endSequence && byteCount < maxBytes) {
       long blockStart = sequence + 1;
       byte[] block = journal.get(createBlockKey(blockStart));
       if (block == null) {
@@ -262,10 +265,14 @@ public final class EmitStream {
       for (long skipped = blockStart; skipped <= sequence; skipped++) {
         Emit.readFrom(reader);
       }
-      emits.writeRaw(block, reader.getOffset(), block.length - Integer.BYTES - reader.getOffset());
+      int length = block.length - Integer.BYTES - reader.getOffset();
+      parts.add(ByteBuffer.wrap(block, reader.getOffset(), length));
+      byteCount += length;
       sequence = blockStart + getEmitCount(block) - 1;
     }
-    return emits.toByteArray();
+    ByteBuffer emits = ByteBuffer.allocate(byteCount);
+    parts.forEach(emits::put);
+    return emits.array();
   }
 
   /** Writes the open block and the cursors. */

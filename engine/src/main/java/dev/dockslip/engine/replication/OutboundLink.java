@@ -66,7 +66,7 @@ final class OutboundLink implements PeerConnections.Handler {
   private @Nullable LinkMeter meter;
 
   private String connectedAddress = "";
-  private ByteWriter frame = new ByteWriter();
+  private final ByteWriter frame = new ByteWriter();
   private boolean isFlushScheduled;
   private long backlogBytes;
   private boolean hasBlockedReplica;
@@ -399,8 +399,8 @@ final class OutboundLink implements PeerConnections.Handler {
     Connection target = requireNonNull(connection);
     byte[] bytes = frame.toByteArray();
     backlogBytes = target.isWritable() ? 0 : backlogBytes + bytes.length;
-    frame = bytes.length > 4 * TARGET_FRAME_BYTES ? new ByteWriter() : frame.clear();
     requireNonNull(meter).addSentBytes(bytes.length);
+    frame.clear(/* maxRetainedBytes= */ 2 * TARGET_FRAME_BYTES);
     target.send(bytes);
   }
 }
