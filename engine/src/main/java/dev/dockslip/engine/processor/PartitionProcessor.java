@@ -111,6 +111,7 @@ public final class PartitionProcessor {
   /** Sampled once per round. Admission then refuses every input. */
   private boolean areHandlersStopped;
 
+  private boolean isEntryDeferred;
   private int roundStepCount;
   private long backlogPeriod;
   private long lastTickNanos;
@@ -250,9 +251,12 @@ public final class PartitionProcessor {
     long handledTime = clock.getTimeAt(handledNanos);
     arrivals.advanceHandledTime(handledTime);
     clients.update(handledNanos, handledTime, arrivals.getOldestTime());
-    timers.setHorizon(
-        Math.clamp(
-            arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    // The timers that come due during a deferral share one scan and one lookup after it.
+    if (!isEntryDeferred) {
+      timers.setHorizon(
+          Math.clamp(
+              arrivals.getOldestTime(), handledTime - MAX_SHARED_QUEUE_DELAY_MILLIS, handledTime));
+    }
     runQueue.loadInheritedUrgentKeys();
     // The keys of due timers join those of the new inputs.
     timers.getCurrentCursor().hasHint();
@@ -303,6 +307,7 @@ public final class PartitionProcessor {
 
   /** Proposes what has been written, if anything. No run may be in progress, unless detached. */
   public void proposeEntry() {
+    isEntryDeferred = false;
     admission.flush();
     producers.flush();
     streams.flush();
@@ -316,6 +321,7 @@ public final class PartitionProcessor {
 
   /** Ends a round without {@link #proposeEntry}, which a later round must call. */
   public void deferEntry() {
+    isEntryDeferred = true;
     clients.sendQueries();
   }
 

@@ -309,8 +309,12 @@ public final class KnownClients {
     if (openLookups.isEmpty()) {
       return Set.of();
     }
-    Set<KeyLookup> lookups = new LinkedHashSet<>(openLookups);
-    lookups.removeIf(lookup -> getCoveredTime(client, lookup) >= lookup.time);
+    Set<KeyLookup> lookups = new LinkedHashSet<>();
+    for (KeyLookup lookup : openLookups) {
+      if (getCoveredTime(client, lookup) < lookup.time) {
+        lookups.add(lookup);
+      }
+    }
     client.queries.forEach(query -> query.lookups().forEach(lookups::remove));
     return lookups;
   }
