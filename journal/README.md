@@ -45,6 +45,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Input deduplication](input-deduplication.md)
 - [Positions are compared with their content (N3)](position-content.md)
 - [The cost of small batches](producer-updates.md)
+- [Deferred entries and shared work of small batches](deferred-entries.md)
 - [Batching and failover in the client](client-batching.md)
 - [Memory that clients hold](client-memory.md)
 - [Handing a partition to another consumer (S1, N8)](consumer-handover.md)

@@ -1,0 +1,46 @@
+# Deferred entries and shared work of small batches
+
+## Problem
+
+On [`fleet`](fleet.md), 200 producers on 12 partitions send batches of about one event, and even at saturation an entry held only 34 records.
+One partition falls behind and holds the generator's window, so the others run as at a fixed rate. An entry costs each replica about six
+ordered writes: the header, the stream's row, and the insertion and deletion of an emit block and of a producer update. It also costs a Raft entry, a
+log record, a start of LZ4 and several wake-ups. Yet `ProposalBatcher` holds all of a node's entries for up to 10 ms, so sealing them early gains nothing.
+
+These are the leader's stages in a profile of `7d377795`, on three 8-core machines at 400,000 events/s, with TLS. Shares are of all the nodes' CPU time.
+
+| stage | share | what it was |
+| --- | --- | --- |
+| Handler, state and emit codecs, cold reads | 13.0% | |
+| Event loop | 13.8% | 2.0 points decode and post batches |
+| Admission | 10.7% | 6.5 points are per batch. Prefetching covered one batch, and so one row |
+| Record and delta | 7.8% | |
+| Event JSON | 4.7% | |
+| LZ4 | 4.1% | |
+| Producers' rows, and scans for settled outcomes | 3.0% | Each call wrote its producer's row and a row of checksums three times, on three replicas |
+| Calls' HTTP | 2.6% | |
+| Reading due timers | 1.4% | A scan per round |
+
+## Changes
+
+| change | rule |
+| --- | --- |
+| Deferred entries | A round leaves its entry open while an earlier one is uncommitted and the node's next release is over 2 ms away. A commit, a timer, an expedited intent, a journal read, a split, or a quarter of a full entry ends that. No checkpoint starts meanwhile |
+| Shared rounds | The batches of one pass of the event loop are one task of the worker. While the next release is over 4 ms away, so are those of 3 ms |
+| Timers | The horizon stands still during a deferral, so its timers share one scan and one lookup |
+| Outcomes | An outcome no longer writes its producer's row. A new leader assumes that any position of an update may have one. Only a final outcome causes a scan |
+| Admission | A batch's end, the next one's start and its first input are one step. Prefetching spans batches. A sender remembers its producer's row. An entry's acknowledgements are one commit action |
+| Compression | The event loop compresses only the large entries of a hot key. It would otherwise get most entries of a saturated node |
+| Copies | Strings are checked and copied in one pass. The codecs share a buffer per thread. A peer's frame buffer is kept up to 2 MiB, instead of growing again for each frame |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Hold an entry until the previous one commits | Rejected earlier, because it ends pipelining where commits are slow. The release time bounds the wait instead |
+| Pace only the input | Not built. Call results, timers and consumers' acknowledgements would still seal about two thirds of the entries (estimate) |
+| One request per client and partition | Not built. With one task, one step per event and one commit action, a frame of its own is what remains of a batch's transport |
+| `AllocatePrefetchInstr` 1 and 3, and no allocation prefetch | 5,966, 6,068 and 5,934 ns against 6,002 on `experiments/leader-path`: no gain |
+| The parallel collector, there | 5,784 ns. G1's barriers cost less than we guessed |
+
+## Results
