@@ -7,13 +7,15 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -216,15 +218,11 @@ final class NettyConnection implements Connection {
     return LENGTH_BYTES + queuedFrames.element().length;
   }
 
-  private final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+  private final class FrameDecoder extends ByteToMessageDecoder {
     private boolean hasPartialFrame;
 
     /** When the incomplete frame began to arrive, or was last reported. */
     private long reportTimeNanos;
-
-    FrameDecoder() {
-      super(LENGTH_BYTES + MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
@@ -251,21 +249,29 @@ final class NettyConnection implements Connection {
     }
 
     @Override
-    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf input)
-        throws Exception {
-      if (!closed && startingSession != null && input.readableBytes() >= LENGTH_BYTES) {
-        checkFirstFrame(startingSession, input.getUnsignedInt(input.readerIndex()));
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> frames) {
+      if (input.readableBytes() < LENGTH_BYTES) {
+        return;
+      }
+      long frameBytes = input.getUnsignedInt(input.readerIndex());
+      if (!closed && startingSession != null) {
+        checkFirstFrame(startingSession, frameBytes);
+      }
+      if (frameBytes > MAX_FRAME_BYTES) {
+        closeAfterFailure(
+            new TooLongFrameException(
+                "frame has " + frameBytes + " bytes; the limit is " + MAX_FRAME_BYTES));
       }
       if (closed) {
         input.skipBytes(input.readableBytes());
-        return null;
-      }
-      Object frame = super.decode(context, input);
-      if (frame != null) {
+      } else if (input.readableBytes() >= LENGTH_BYTES + frameBytes) {
+        // A retained slice per frame would cost more than a small frame's copy.
+        frames.add(
+            ByteBufUtil.getBytes(input, input.readerIndex() + LENGTH_BYTES, (int) frameBytes));
+        input.skipBytes(LENGTH_BYTES + (int) frameBytes);
         startingSession = null;
         hasPartialFrame = false;
       }
-      return frame;
     }
 
     private void checkFirstFrame(TlsSession session, long frameBytes) {
@@ -286,13 +292,12 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private final class InboundHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class InboundHandler extends ChannelInboundHandlerAdapter {
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+    public void channelRead(ChannelHandlerContext context, Object frame) {
       if (!closed) {
         noResponseHandler = null;
-        byte[] frame = ByteBufUtil.getBytes(buffer);
-        eventLoop.runTask(() -> listener.onFrame(NettyConnection.this, frame));
+        eventLoop.runTask(() -> listener.onFrame(NettyConnection.this, (byte[]) frame));
       }
     }
 

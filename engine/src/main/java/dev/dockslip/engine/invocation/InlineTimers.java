@@ -27,6 +27,8 @@ final class InlineTimers {
    */
   private static final int MAX_BYTES = 2048;
 
+  private static final int UNKNOWN_INDEX = -2;
+
   private static final int HAS_PAYLOAD = 1;
   private static final int IS_LEGACY = 1 << 1;
   private static final int NAME_ID_SHIFT = 2;
@@ -34,6 +36,7 @@ final class InlineTimers {
 
   private final InlineSection section;
   private int count;
+  private int firstIndex = UNKNOWN_INDEX;
 
   InlineTimers() {
     section = new InlineSection();
@@ -78,6 +81,13 @@ final class InlineTimers {
 
   /** Returns the index of the earliest timer, or -1. Of equal ones, it is the one set first. */
   int findFirstIndex() {
+    if (firstIndex == UNKNOWN_INDEX) {
+      firstIndex = searchFirstIndex();
+    }
+    return firstIndex;
+  }
+
+  private int searchFirstIndex() {
     int first = -1;
     long firstDueTime = Long.MAX_VALUE;
     for (int index = 0; index < count; index++) {
@@ -104,6 +114,7 @@ final class InlineTimers {
           && !hasLiteral(replacedSlot)
           && Long.numberOfLeadingZeros(slot) >= Long.numberOfLeadingZeros(replacedSlot)) {
         section.setLong(index * Long.BYTES, slot);
+        firstIndex = UNKNOWN_INDEX;
         return true;
       }
     } else {
@@ -135,6 +146,7 @@ final class InlineTimers {
     section.resizeRange(index * Long.BYTES, 0, Long.BYTES);
     section.setLong(index * Long.BYTES, slot);
     count++;
+    firstIndex = UNKNOWN_INDEX;
   }
 
   void remove(int index) {
@@ -144,6 +156,7 @@ final class InlineTimers {
     section.resizeRange(offset, section.getOffset(literal) - offset, 0);
     section.resizeRange(index * Long.BYTES, Long.BYTES, 0);
     count--;
+    firstIndex = UNKNOWN_INDEX;
   }
 
   private int findLiteralName(byte[] name) {
