@@ -218,7 +218,8 @@ class BenchCommandTest {
             .jvmOptions(NODE_JVM_OPTIONS)
             .applicationProvider(FleetApplication.class)
             .applicationProperty(
-                FleetApplication.RULES, new FleetRules(180_000, true, 8, false, 0, 2).formatJson())
+                FleetApplication.RULES,
+                new FleetRules(180_000, true, 8, false, 0, 2, 0).formatJson())
             .applicationProperty(
                 FreightApplication.SERVICES_URL,
                 "http://127.0.0.1:%d,http://127.0.0.1:%d".formatted(firstPort, firstPort + 1))

@@ -33,6 +33,12 @@ public final class FleetOptions {
   boolean omitsCalls;
 
   @Option(
+      names = "--hub-call-interval",
+      paramLabel = "N",
+      description = "One in N events of the first hub calls the payment service (default: none).")
+  int hubCallInterval;
+
+  @Option(
       names = "--untouched-values",
       paramLabel = "N",
       description = "Further values of 1 KB per key, which only the booking writes.")
@@ -106,6 +112,7 @@ public final class FleetOptions {
     OptionRanges.checkRange("--producers", producerCount, senderCount, 100_000);
     OptionRanges.checkRange(
         "--untouched-values", untouchedValueCount, 0, FleetApplication.MAX_DOCUMENT_COUNT);
+    OptionRanges.checkRange("--hub-call-interval", hubCallInterval, 0, 1_000_000);
     OptionRanges.checkRange("--large-value", largeValueBytes, 0, 500_000);
     OptionRanges.checkRange("--growing-list", maxListLength, 0, 20_000);
     OptionRanges.checkRange("--turnover-interval", turnoverInterval, 2, Integer.MAX_VALUE);

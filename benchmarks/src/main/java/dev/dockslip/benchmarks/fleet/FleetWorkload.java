@@ -100,7 +100,8 @@ public final class FleetWorkload {
                 EVENTS_PER_FIRING * FleetRules.FIRINGS_PER_TEXT * generator.count()),
             options.largeValueBytes > 0,
             options.maxListLength,
-            generator.count());
+            generator.count(),
+            options.hubCallInterval);
   }
 
   public GeneratorId getGeneratorId() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param eventsPerSecond the acknowledgements that arrived, over the measured time
  * @param worstWindowCommitP99Ms the highest p99 among consecutive 10 s windows
  * @param callFreeMaxMsBySecond the longest call-free latency of the events due in each second
+ * @param hubCommitP99Ms that of each generator's first key, which is the busiest unless all are
+ *     equal
  * @param sendDelayP99Ms the part of the latency that passed before the producer took the event
  * @param firedTimerCount the reminders of the measured events, or the timers that were due during
  *     the measurement
@@ -40,6 +42,7 @@ public record Measurement(
     double callFreeCommitP50Ms,
     double callFreeCommitP99Ms,
     @JsonIgnore List<Long> callFreeMaxMsBySecond,
+    double hubCommitP99Ms,
     double emitP50Ms,
     double emitP99Ms,
     double sendDelayP99Ms,
@@ -82,6 +85,7 @@ public record Measurement(
         IntStream.range(0, first.callFreeMaxMicrosBySecond().size())
             .mapToObj(second -> findCallFreeMaxMillis(observations, second))
             .toList(),
+        getMillis(mergeLatencies(observations, Observation::hubCommits), 99),
         getMillis(emits, 50),
         getMillis(emits, 99),
         getMillis(mergeLatencies(observations, Observation::sendDelays), 99),

@@ -53,6 +53,7 @@ final class Meter {
         IntStream.range(0, phase.callFreeMaxMicrosBySecond.length())
             .mapToObj(phase.callFreeMaxMicrosBySecond::get)
             .toList(),
+        Latencies.copyOf(phase.hubCommitMicros),
         Latencies.copyOf(phase.emitMicros),
         Latencies.copyOf(phase.sendDelayMicros),
         Latencies.copyOf(phase.timerLatenessMicros),

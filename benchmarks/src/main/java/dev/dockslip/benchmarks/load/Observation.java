@@ -13,6 +13,7 @@ public record Observation(
     List<Latencies> commitsByWindow,
     Latencies callFreeCommits,
     List<Long> callFreeMaxMicrosBySecond,
+    Latencies hubCommits,
     Latencies emits,
     Latencies sendDelays,
     Latencies timerLateness,

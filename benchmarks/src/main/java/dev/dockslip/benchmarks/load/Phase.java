@@ -35,6 +35,7 @@ final class Phase {
   /** The longest call-free latency, by the second in which the event was due. */
   final AtomicLongArray callFreeMaxMicrosBySecond;
 
+  final Histogram hubCommitMicros = createHistogram();
   final Histogram emitMicros = createHistogram();
   final Histogram timerLatenessMicros = createHistogram();
 
@@ -70,13 +71,16 @@ final class Phase {
     }
   }
 
-  void recordAcknowledgement(int sequence, boolean isCallFree) {
+  void recordAcknowledgement(int sequence, boolean isCallFree, boolean isHub) {
     long dueNanos = getDueNanos(sequence);
     if (isMeasured(dueNanos)) {
       long micros = measureMicrosSince(dueNanos);
       commitMicrosByWindow
           .get((int) ((dueNanos - warmUpNanos - 1) / WINDOW_NANOS))
           .recordValue(micros);
+      if (isHub) {
+        hubCommitMicros.recordValue(micros);
+      }
       if (isCallFree) {
         callFreeCommitMicros.recordValue(micros);
         int second = (int) ((dueNanos - warmUpNanos - 1) / SECOND_NANOS);

@@ -78,7 +78,7 @@ final class Sender implements AutoCloseable {
                   if (outcome.status() != Outcome.Status.PROCESSED) {
                     violations.add("event " + sequence + " of " + key + " ended as " + outcome);
                   }
-                  phase.recordAcknowledgement(sequence, isCallFree);
+                  phase.recordAcknowledgement(sequence, isCallFree, /* isHub= */ keyIndex == 0);
                 });
     phase.recordSend(sequence);
   }

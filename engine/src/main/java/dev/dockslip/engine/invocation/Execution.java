@@ -1,6 +1,7 @@
 package dev.dockslip.engine.invocation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.engine.journal.KeyId;
@@ -67,8 +68,10 @@ public final class Execution implements HandlerRun {
   private volatile boolean isStarted;
   private volatile boolean isAbandoned;
   private volatile @Nullable Violation violation;
-  private volatile String violationText = "";
-  private volatile String stackTrace = "";
+
+  // Without initializers, each of which would be a memory fence per run.
+  private volatile @Nullable String violationText;
+  private volatile @Nullable String stackTrace;
 
   Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
     this.environment = environment;
@@ -147,8 +150,9 @@ public final class Execution implements HandlerRun {
   /** Returns a line break and the stack trace of the run's failure, if it has one. */
   String getStackTrace() {
     Violation current = violation;
-    if (!stackTrace.isEmpty() || current == null) {
-      return stackTrace;
+    String failureTrace = requireNonNullElse(stackTrace, "");
+    if (!failureTrace.isEmpty() || current == null) {
+      return failureTrace;
     }
     // The runtime has created this error, but the application may have added suppressed ones.
     return Stream.of(current.error().getStackTrace())

@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param maxTextsPerSecond the rate limit of each generator's text service
  * @param maxRouteLength the most positions in a {@link Route}; 0 to store none
  * @param generatorCount each generator has its own output and services
+ * @param hubCallInterval one in this many events of the first hub makes a call; 0 for none
  */
 public record FleetRules(
     long milestonePeriodMs,
@@ -20,7 +21,8 @@ public record FleetRules(
     int maxTextsPerSecond,
     boolean revisesManifest,
     int maxRouteLength,
-    int generatorCount) {
+    int generatorCount,
+    int hubCallInterval) {
   public static final int FIRINGS_PER_TEXT = 25;
   public static final String CHECK_IN_TIMER = "check-in";
   public static final Duration CHECK_IN_INTERVAL = Duration.ofHours(2);
@@ -44,11 +46,15 @@ public record FleetRules(
     return generatorCount == 1 ? 0 : ShipmentIds.parseShipmentNumber(key) % generatorCount;
   }
 
-  /** Returns whether an event calls the payment service: one in 100, and none of a hub. */
+  /** Returns whether an event calls the payment service: one in 100, except on hubs. */
   public boolean requiresHold(String key, String eventId) {
-    return callsServices
-        && Workload.requiresCall(
-            ShipmentIds.parseShipmentNumber(key), eventId, /* needsHold= */ false);
+    if (!callsServices) {
+      return false;
+    }
+    int shipmentNumber = ShipmentIds.parseShipmentNumber(key);
+    return shipmentNumber == 0 && hubCallInterval > 0
+        ? Math.floorMod(Workload.hashText(eventId), hubCallInterval) == 0
+        : Workload.requiresCall(shipmentNumber, eventId, /* needsHold= */ false);
   }
 
   /** Returns whether a firing calls the text service: one in 25, and none of a hub. */
