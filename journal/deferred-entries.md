@@ -44,3 +44,18 @@ These are the leader's stages in a profile of `7d377795`, on three 8-core machin
 | The parallel collector, there | 5,784 ns. G1's barriers cost less than we guessed |
 
 ## Results
+
+`d03f2eb8` against all of these changes, three alternating runs on 2 million keys. **The saturated run and the one at 150,000/s ran side by side, and their
+shared disk became the limit**, so only the CPU time counts: the commit p50 at 150,000/s was 17 to 121 ms on both sides. The earlier build also met
+a more contended host, and had a firing per 18 to 20 events instead of 19 to 23.
+
+| | before | after |
+| --- | --- | --- |
+| Saturated: thousand events/s | 245, 271, 263 | 299, 309, 248 |
+| Saturated: µs per event | 29.4, 27.0, 28.2 | 23.4, 24.3, 25.6 |
+| 150,000/s: µs per event | 40.1, 40.7, 41.8 | 36.9, 40.3, 35.4 |
+| One key, for 5 s: thousand events/s | 230, 209, 224 | 179, 202, 237 |
+
+**The changes were not measured one by one on a cluster.** On `experiments/leader-path`, which has no deferral and no calls, admission and copies together took
+an event from 6,226 to 6,010 ns, and from 5,454 to 5,012 allocated bytes. In `CostBudgetTest`, deferral and shared rounds save 9% of the log bytes of
+`message`, and its latency stays within 2%.

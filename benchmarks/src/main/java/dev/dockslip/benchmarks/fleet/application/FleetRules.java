@@ -52,7 +52,7 @@ public record FleetRules(
       return false;
     }
     int shipmentNumber = ShipmentIds.parseShipmentNumber(key);
-    return shipmentNumber == 0 && hubCallInterval > 0
+    return (shipmentNumber == 0 && hubCallInterval > 0)
         ? Math.floorMod(Workload.hashText(eventId), hubCallInterval) == 0
         : Workload.requiresCall(shipmentNumber, eventId, /* needsHold= */ false);
   }
