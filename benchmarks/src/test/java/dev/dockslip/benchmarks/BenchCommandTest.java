@@ -271,7 +271,7 @@ class BenchCommandTest {
             "--print-rules");
 
     assertThat(FleetRules.parseJson(run.parseJsonLines().getFirst().toString()))
-        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2));
+        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2, 0));
   }
 
   @Test
