@@ -59,3 +59,22 @@ a more contended host, and had a firing per 18 to 20 events instead of 19 to 23.
 **The changes were not measured one by one on a cluster.** On `experiments/leader-path`, which has no deferral and no calls, admission and copies together took
 an event from 6,226 to 6,010 ns, and from 5,454 to 5,012 allocated bytes. In `CostBudgetTest`, deferral and shared rounds save 9% of the log bytes of
 `message`, and its latency stays within 2%.
+
+One run on a busy machine under the profiler, with 1 million keys, 150,000 events/s and `--hub-call-interval 400`, had a hub p99 of 185 ms, at a commit p50 of 21 ms.
+
+## What remains
+
+The leader is still far above its floor of about 2 µs. These are µs per event of a saturated profile with 1 million keys, which had 22.6 in all.
+
+| stage | µs | a possible next step |
+| --- | --- | --- |
+| Handler, with state and emit codecs | 2.5 | Pass the schema and the fields separately, instead of joining and splitting them |
+| Admission and its queue | 2.8 | A batch misses the CPU cache for its sender, its producer and its checksums. Prefetch them like the rows |
+| Event loop | 2.5 | Half is the kernel. Clients could write less often |
+| Record and delta | 2.0 | Reuse the buffer of an emit block |
+| Event JSON | 1.1 | Jackson's tokenizer |
+| LZ4 | 1.1 | Acceleration 2 saves a sixth, for 2% more log bytes |
+| Calls' HTTP | 0.8 | A call also writes its open invocation twice, and about ten other ordered rows |
+
+**A wrong guess.** We expected a tenth from the copies on `experiments/leader-path`, and got less than 4% together with admission. Its time is cache misses and
+Jackson. Its fixture also creates a session per request, so it overstates the look-up of a sender.
