@@ -94,3 +94,20 @@ The same run showed that a leader with a stalled disk gave all nine partitions t
 **Wrong guesses.** We timed only completed fsyncs, so that one stall would not start a hold. A disk with too little throughput
 then gave samples of 0.4, 0.8, 1.8, 4.4 and 10 s, too rarely to fill the window. The age of the open one now counts
 while the log makes any progress. And a saturated node commits in bursts, so periods without a commit first counted as undelayed.
+
+## Measurements of that design
+
+One run of `bin/chaos slow-node --seed 3402` at 50,000 events/s, on 16 cores of a busy machine, before the fixes below:
+
+| fault | the node called itself slow after, s | last second with a p99 over 100 ms | most elections of a partition |
+| --- | --- | --- | --- |
+| Slow disk | 1.2 | none | 1 |
+| Narrow links | 1.5 | **the 20th.** The backlog was gone after 2.4 s. The last seconds had latencies of up to 150 ms, which we did not trace | 1 |
+| CPU quota | 1.3 | the 2nd | **11** |
+| One core, without competitors | never | none | 3, left over from the quota |
+
+- **The flapping.** A leader avoided a slow follower only if the other one was fit. The node with the earlier narrow links had blamed that one for
+  its own queue, and so returned partitions every 3 s. A slow node's refusal is now unconditional, and it blames no peer.
+- **A disk's limit was 40 ms at first.** Simulator seed 88 reached it with ordinary jitter. The followers' syncs commit anyway, so it is now 100 ms.
+- **The last partition.** On three machines, shedding took under a second each time. But a node whose host withheld 5.5 of 8 cores kept its
+  last partition, which had a p99 of 27 s. A hot key causes no stolen time, so that partition now moves too.

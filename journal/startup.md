@@ -1,6 +1,6 @@
 # A node's restart
 
-[What is on main](#what-is-on-main) comes last. The sections before it describe an earlier prototype, whose
+The sections before [What is on main](#what-is-on-main) describe an earlier prototype, whose
 commits are gone and whose measurements led to this design.
 
 ## Problem
@@ -209,14 +209,49 @@ So we took back the two parts that also affect a running node, and had shown no 
 and the profiles. To try them again, set `log.max-replay`, and remove two options in `AotCacheBuilder`. What remains has not
 been compared under load.
 
-## Not built: warming the application's code
+## Where a loaded restart goes
 
-A follower could run a sample of committed records through the real handlers. We designed that, but did not build it,
-because our machine was too busy to show a gain. The leadership ramp and the built-in warm-up therefore stay.
+We sampled each thread's CPU time every second, and profiled the restarted node of `fleet` with 1 million keys at 150,000 events/s.
 
-- Take only records that succeeded on the leader, under this node's application version, and only a key's first
-  record in an entry that follows the applied index. The follower's main row is then exactly the state before it.
-- Run them on one guarded thread with a copy of that row. Abort a run that reads another row, so that no handler sees
-  a state that its key never had. Stop for good at the first violation, and at the node's first leadership.
-- It cannot help the first live traffic after a preload: no record of the new event types exists yet.
-- It is visible to users, since a handler's log lines and static fields would change on followers too.
+| phase | what the node did |
+| --- | --- |
+| Until it listens | Half of the main thread's time creates the application's codecs. The row index and the built-in warm-up follow |
+| The replay | 11 CPU seconds of applying and row reads, and about 7 of compilation, on the cores that the other two nodes had left |
+| The first partition | About 2 s with almost no throughput. The codecs' readers were built then, and runs that had been slow for that reason sent their key type to the isolated threads |
+
+In one run the node took that partition while it still replayed others, which had two thirds of its workers' time. That may be the tail that we had not traced.
+A node now declines all partitions until it has replayed every log.
+
+**JVM options are no lever.** Single runs of `479b31a8` and `8eed002d` on a quiet machine, with `--warm-up 10 --kill-at 15`:
+
+| options | longest call-free latency at the kill, ms | ready, s | the same latency at the first leadership, ms |
+| --- | --- | --- | --- |
+| The defaults, twice | 232, 284 | 10.4, 10.5 | 2,938, 2,221 |
+| Two compiler threads | 559 | 9.2 | 2,177 |
+| `MaxInlineLevel=9`, `InlineSmallCode=1000` | 506 | 10.0 | 1,825 |
+| About three times the optimizing compiler's thresholds | 381 | 10.9 | 2,333 |
+
+Seconds without any fault had about 200 ms in those runs, so the failover's 300 ms is close to the noise.
+
+## Warming the application's code
+
+`HandlerWarmUp` repeats committed invocations on a node that has not led yet.
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Which state | A copy of the key's small rows, taken just before its first record in an entry is applied | The current state, which the handler has never seen with that event. Running between two entries, which would stop the follower for a slow handler |
+| Which values to copy | Those that earlier runs have missed, since an application does not declare them | Reading them later, when the record has changed them |
+| Which records | Those that succeeded, and are newer than the process | The replayed log too. That would help after a start of all nodes, but an input that is fatal only to a new application version would then end every start |
+| The rest of the leader's path | The built-in application | A second partition in memory, which gives the handler other times, ids and call results |
+
+With it, the restarted node had repeated 56,760 invocations before it led. The longest call-free latency of its first leadership was 586 ms, and
+that window's p99 was 201 ms, against 660 to 1,210 ms in the table's runs. That is **one run, on a busier machine and under the profiler**, whose seconds without a fault
+had 250 ms. It misses 100 ms, so the leadership ramp and the built-in warm-up stay. The warm-up cannot help the first live traffic after a preload.
+
+## The order of the replay
+
+`--kill-at 12 --outage 30 --timer-burst 2000000` on the same workload, once on the quiet machine, at `8eed002d`: the first acknowledgement came 13.8 s after the nodes' start,
+and the timers and the input had caught up after 60 s. A new producer had a p99 of 6.0 s. The generator held back 3.2 million events, so all of that is optimistic.
+
+Each node replayed all twelve replicas at once, although clients wait only for the four that it leads. Followers now wait while a leader on their node replays, and makes
+progress. **We have not measured that change.** It cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.

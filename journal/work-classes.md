@@ -40,6 +40,7 @@ The live p99 counts from the first firing, so it includes the resend, which took
 | --- | --- | --- |
 | The budget's signal | Commits that take 20 ms longer than the node's fastest recent one | [Commits over 20 ms](backlog-pacing.md), which keep a cluster with slow links at the floor for good. The wait for a thread, which misses a busy event loop or log |
 | How partitions divide it | Each may use the same fraction of its time | One token bucket. The partitions wake in order of their ids, so a storm in the first would starve a short inbox in the last |
+| Which partitions divide it | Those that have worked on a backlog in the last period | All leaders. One resumed key among 80 leaders got 1.7% of the time, and drained at 30 to 60 inputs/s |
 | Old calls | The budget divided by the cost of a call | No limit: in the prototype, 32,000 calls/s used the event loop and the HTTP threads, which no weight covers, and `service-outage` had a live p99 of 196 ms |
 
 ## Many partitions
