@@ -62,6 +62,9 @@ The check runs on a node, because only nodes have the application's properties. 
 196 of the trial's keys differ, and so does any record of a version before the last. So both versions replay each record, added JSON
 properties are ignored, and a difference does not end the replay, since a later record may fail.
 
+The first version forgot restores. The manual says that the old files work, and after a deployment those name an outdated jar, on which overdue timers
+would have fired. Nodes now record the active version in the archive, and `restore` compares it with the configured jar before it writes anything.
+
 The command holds all policy, and the control group only compares a sequence number. A command that is killed leaves at most a loaded, unused candidate.
 
 ## One rate limit for the cluster

@@ -4,6 +4,7 @@ import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * CLUSTER/timelines/TIMELINE               a {@link Timeline} in which a cluster has run
  * CLUSTER/plans/TIMELINE                   the plan of the restore that founds it
  * CLUSTER/TIMELINE/receipts/NODE           a {@link Receipt}
+ * CLUSTER/TIMELINE/deployments/SEQUENCE    the active application version
  * CLUSTER/TIMELINE/PARTITION/RECOVERY_ID/  an {@link ArchiveStream}
  * </pre>
  */
@@ -126,6 +128,21 @@ public final class Archive {
       receipts.add(new Receipt(directory + name, indexes));
     }
     return receipts;
+  }
+
+  /** Each deployment has its own object, so a node that lags overwrites no later one. */
+  public void writeActiveVersion(long timelineId, Deployment deployment) throws IOException {
+    var _ =
+        writeBody(
+            getDeploymentDirectory(timelineId) + Names.formatNumber(deployment.sequence()),
+            new ByteWriter().writeString(deployment.activeVersion()));
+  }
+
+  /** Returns the application version that was active last, or null if none was deployed. */
+  public @Nullable String findActiveVersion(long timelineId) throws IOException {
+    String directory = getDeploymentDirectory(timelineId);
+    List<String> names = store.listObjects(directory, "", Integer.MAX_VALUE);
+    return names.isEmpty() ? null : readBody(directory + names.getLast()).readString();
   }
 
   public String getPlanName(long timelineId) {
@@ -257,6 +274,10 @@ public final class Archive {
       throw ArchiveException.forObject(name, "is missing");
     }
     return contents;
+  }
+
+  private String getDeploymentDirectory(long timelineId) {
+    return getName("", timelineId) + "/deployments/";
   }
 
   private String getReceiptDirectory(long timelineId) {

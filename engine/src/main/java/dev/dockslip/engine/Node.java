@@ -273,6 +273,9 @@ public final class Node {
     replication.setInputDelayed(backgroundBudget.isMostInputDelayed());
     callScheduler.tick();
     deployments.tick(nowNanos);
+    if (environment.archive() != null) {
+      environment.archive().recordDeployment(partitions.getPlacement(), nowNanos);
+    }
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos, shortages::findLowDiskIds);
     environment.eventLoop().schedule(TICK_NANOS, this::tick);

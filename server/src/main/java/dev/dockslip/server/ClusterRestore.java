@@ -1,5 +1,6 @@
 package dev.dockslip.server;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.NodeRestore;
@@ -8,12 +9,15 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.storage.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +40,7 @@ public final class ClusterRestore implements AutoCloseable {
   private final ArchiveSettings settings;
   private final List<ObjectStore> stores = new ArrayList<>();
   private final Archive destination;
+  private boolean acceptsOtherApplication;
 
   /**
    * Uses the cluster id and the archive of {@code configuration}.
@@ -113,11 +118,42 @@ public final class ClusterRestore implements AutoCloseable {
     }
     RestorePlanner planner = createPlanner(target);
     RestorePlan plan = planner.createPlan(Instant.now(), new SecureRandom());
-    for (ServerConfiguration configuration : configurations) {
-      var _ = plan.createPlacement(configuration.placement());
-    }
+    checkPlanFits(plan, configurations);
     planner.savePlan(plan, this::waitForNextUpload);
     return plan;
+  }
+
+  /** Lets nodes be restored whose application is not the one that the cluster has deployed last. */
+  public void acceptOtherApplication() {
+    acceptsOtherApplication = true;
+  }
+
+  /** Throws unless {@code configurations} have the plan's partitions and its application. */
+  public void checkPlanFits(RestorePlan plan, List<ServerConfiguration> configurations)
+      throws IOException {
+    String activeVersion =
+        acceptsOtherApplication ? null : openSource(plan).findActiveVersion(plan.source().id());
+    for (ServerConfiguration configuration : configurations) {
+      var _ = plan.createPlacement(configuration.placement());
+      if (activeVersion != null) {
+        checkApplication(configuration, activeVersion);
+      }
+    }
+  }
+
+  /** A deployment leaves the nodes' files unchanged, so those may name a jar of long ago. */
+  private static void checkApplication(ServerConfiguration configuration, String activeVersion)
+      throws IOException {
+    Path jar = configuration.application().jar();
+    String version =
+        jar == null
+            ? Application.DEFAULT_VERSION
+            : Files.exists(jar) ? ApplicationJars.findJars(jar).computeVersion() : "missing";
+    if (!version.equals(activeVersion)) {
+      throw new ConfigurationException(
+          "cannot restore node %d: the cluster last deployed application version %s, but the version of application.jar is %s; configure that jar, or run 'restore --accept-other-application'"
+              .formatted(configuration.nodeId(), activeVersion, version));
+    }
   }
 
   public RestorePlan loadPlan(long timelineId) throws IOException {
@@ -150,6 +186,7 @@ public final class ClusterRestore implements AutoCloseable {
   /** Writes the data directory of a founding node. After a failure, the node refuses to start. */
   public void restoreNode(RestorePlan plan, ServerConfiguration configuration) throws IOException {
     checkNode(configuration);
+    checkPlanFits(plan, List.of(configuration));
     Archive source = openSource(plan);
     NodeRestore restore =
         new NodeRestore(

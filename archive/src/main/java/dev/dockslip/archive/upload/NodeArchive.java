@@ -26,6 +26,7 @@ public final class NodeArchive implements LogArchive {
   int checkpointUploadCount;
 
   private final ArchivedLogReader logReader;
+  private final DeploymentUploader deployments;
   private long lastTimelineId;
   private boolean isPolling;
   private long nextPollNanos;
@@ -35,6 +36,7 @@ public final class NodeArchive implements LogArchive {
     this.settings = settings;
     this.environment = environment;
     logReader = new ArchivedLogReader(archive);
+    deployments = new DeploymentUploader(archive, settings.uploadInterval(), environment);
     nextPollNanos = environment.eventLoop().getNanoTime();
   }
 
@@ -107,6 +109,11 @@ public final class NodeArchive implements LogArchive {
           archive.writeReceipt(timelineId, nodeId, archivedIndexes);
           return true;
         });
+  }
+
+  @Override
+  public void recordDeployment(Placement placement, long nowNanos) {
+    deployments.tick(placement, nowNanos);
   }
 
   @Override

@@ -97,6 +97,11 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Read and check every object, print what would be restored, and write nothing.")
   boolean isDryRun;
 
+  @Option(
+      names = "--accept-other-application",
+      description = "Restore although application.jar is not the version that was deployed last.")
+  boolean acceptsOtherApplication;
+
   @Mixin OutputFormat output = new OutputFormat();
 
   @Override
@@ -113,6 +118,9 @@ final class RestoreCommand implements Callable<Integer> {
             timelineId,
             time);
     try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
+      if (acceptsOtherApplication) {
+        restore.acceptOtherApplication();
+      }
       RestorePlan plan =
           planId != null
               ? restore.loadPlan(planId)
@@ -121,9 +129,7 @@ final class RestoreCommand implements Callable<Integer> {
           RestoreReport.create(restore, plan, /* isStored= */ planId != null || !isDryRun);
       List<String> lines = new ArrayList<>(report.formatLines());
       if (isDryRun) {
-        for (ServerConfiguration configuration : configurations) {
-          var _ = plan.createPlacement(configuration.placement());
-        }
+        restore.checkPlanFits(plan, configurations);
         restore.verifyPlan(plan, configurations.getFirst().workerThreadCount());
         lines.add("Every object that the restore reads is intact.");
       } else {

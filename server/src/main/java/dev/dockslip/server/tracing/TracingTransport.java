@@ -57,11 +57,11 @@ record TracingTransport(ServiceTransport transport, Tracer tracer) implements Se
   record SpanReceiver(Span span, ResponseReceiver receiver) implements ResponseReceiver {
     @Override
     public void accept(AttemptResult result) {
-      receiver.accept(result);
       String outcome = describeResult(result);
       span.setAttribute("dockslip.outcome", outcome)
           .setStatus(outcome.equals("succeeded") ? StatusCode.UNSET : StatusCode.ERROR)
           .end();
+      receiver.accept(result);
     }
 
     @Override

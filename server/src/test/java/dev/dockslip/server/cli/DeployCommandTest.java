@@ -2,6 +2,7 @@ package dev.dockslip.server.cli;
 
 import static dev.dockslip.server.Conditions.TIMEOUT;
 import static dev.dockslip.server.Conditions.awaitResult;
+import static dev.dockslip.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Codec;
@@ -12,10 +13,12 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.server.TestJar;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.server.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +75,8 @@ class DeployCommandTest {
                 .partitionCount(3)
                 .applicationJar(first)
                 .applicationProperty("url", "unused")
+                .setting("archive.uri", directory.resolve("archive").toString())
+                .setting("archive.upload-interval", "200ms")
                 .setting("log.retention", "8MiB")
                 .setting("limits.min-free-disk", "0")
                 .jvmOptions(List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"))
@@ -87,17 +92,17 @@ class DeployCommandTest {
       JsonNode deployed = runCommand("deploy", second, "--json").expectJson().get("deployment");
       String secondVersion = deployed.get("active_version").asString();
       String firstVersion = deployed.get("previous_versions").get(0).asString();
+      waitUntilStatusShows(secondVersion);
       assertReplies("kept", "{\"count\":4,\"note\":\"kept\"}");
-      assertThat(runCommand("status").expectSuccess().lines())
-          .filteredOn(line -> line.contains(secondVersion))
-          .hasSize(4);
 
       assertThat(runCommand("deploy", "rollback").expectSuccess())
           .contains("version %s, rolled back [%s]".formatted(firstVersion, secondVersion));
+      waitUntilStatusShows(firstVersion);
       assertReplies("", "{\"count\":5}");
       runCommand("deploy", "rollback").expectError("no previous version");
 
       runCommand("deploy", second, "--accept-differences").expectSuccess();
+      waitUntilStatusShows(secondVersion);
       restartWithDamagedBundle(cluster.getNode(2), secondVersion);
       assertReplies("", "{\"count\":6,\"note\":\"kept\"}");
       CommandResult.runCommand(
@@ -106,6 +111,7 @@ class DeployCommandTest {
       runCommand("deploy", "retire", secondVersion).expectError("cannot be retired");
       assertThat(runCommand("deploy", "retire", firstVersion).expectSuccess())
           .doesNotContain(firstVersion);
+      checkRestoreNeedsTheActiveJar(secondVersion, second);
     }
   }
 
@@ -122,8 +128,42 @@ class DeployCommandTest {
         .expectError("/ by zero", "was not activated");
     runCommand("deploy", buildJar("different", "", "url", "new Counter(-count)"))
         .expectError("differs in its state", "--accept-differences");
-    assertThat(runCommand("status").expectSuccess())
-        .contains("Application: as configured on each node\n");
+    waitUntil(
+        "no candidate is left",
+        () -> runCommand("status").output().contains("Application: as configured on each node\n"));
+  }
+
+  /** On a slow machine, a command may count a node as unreachable, and not wait for it. */
+  private void waitUntilStatusShows(String version) {
+    waitUntil(
+        "every node runs " + version,
+        () ->
+            runCommand("status")
+                    .output()
+                    .lines()
+                    .filter(line -> line.strip().endsWith("  " + version))
+                    .count()
+                == 3);
+  }
+
+  private void checkRestoreNeedsTheActiveJar(String activeVersion, Path activeJar)
+      throws IOException {
+    Path file = cluster.getNode(1).getConfigurationFile();
+    waitUntil(
+        "the archive has the active version",
+        () ->
+            CommandResult.runCommand("restore", "--config", file, "--dry-run")
+                .errorOutput()
+                .contains("last deployed application version " + activeVersion));
+    cluster.getNodes().forEach(LocalNode::kill);
+    CommandResult.runCommand("backup", "verify", "--config", file).expectSuccess();
+    CommandResult.runCommand("restore", "--config", file, "--dry-run", "--accept-other-application")
+        .expectSuccess();
+
+    Map<String, String> settings = SettingsFile.read(file);
+    settings.put("application.jar", activeJar.toString());
+    SettingsFile.write(file, settings);
+    CommandResult.runCommand("restore", "--config", file, "--dry-run").expectSuccess();
   }
 
   private void restartWithDamagedBundle(LocalNode node, String version) throws IOException {
