@@ -111,6 +111,13 @@ The first 300 seeds with splits had no lost or repeated effect, and 7 failures. 
 
 A later run found that a node that had not heard of a child answered `INVALID_REQUEST`, which stopped a consumer (seed 79). It now answers `NOT_LEADER`.
 
+With automatic splits, 1,640 further seeds had these failures that involved a split.
+
+- **A restore found no consistent cut** (seeds 11 and 2411). A child's first backup can be a checkpoint that has received a message which its sender's archive lacks.
+  The planner moved the child to the start of its stream, and failed. It now omits that child, which moves the parent back before the cutover, and
+  suspends all calls. A time before a child's first backup failed likewise. Our first test of that passed by mistake: its child had no checkpoint, so its backup began at index 0.
+- **The fault injector damaged two of three disks** (seed 1221). It took the opening of a child's replica for the recovery of a rolled-back node.
+
 ## Consumers with fixed partition lists
 
 Automatic splits must not leave a child without a reader.
@@ -150,11 +157,16 @@ A copy that resumes after a change of leader, cancelling a split, and merges. Me
 
 ## Measurements
 
-One run each, on a busy machine.
+The split of 2 GiB is in [Performance](../docs/performance.md#splits). The first version copied 2.2 GiB in 40 s, with a p99 of 412 ms in its worst 10 s.
+This one takes 62 s, probably because each batch waits for all voters. The longest wait came when the copy started, not at the cutover; its cause was not examined.
+
+The other runs shared a machine with a load average of 60 to 140, one run each.
 
 | run | result |
 | --- | --- |
-| First version: a split during `bin/bench --workload fleet --keys 500000 --untouched-values 4 --partitions 1 --rate 10000` | 2.2 GiB in 40 s. p99 44 ms over 70 s, but 412 ms in the worst 10 s |
-| `bin/chaos split --rate 3000 --seed 2` on 16 shared cores, load average about 90 | 274,758 acknowledged inputs and 3 splits. No broken promise, and no client error in the split without faults. But its longest wait was 1,057 ms, so the run failed |
-| The same at `--rate 10000`, load average 260 | Failed in the warm-up, before any split |
-| `--short`, seeds 1 and 2, on 4 cores | Passed. The short form does not enforce the first split's bounds: waits of 2,279 and 4,554 ms, and 13 and 48 client errors, unexplained |
+| `bin/chaos split --rate 3000 --seed 2` | Longest wait 1,057 ms, above the bound of 1 s |
+| The same at `--rate 10000` | 1,254 ms. The seconds before the split had 500 to 640 ms, and the child's one commit for its activation took 260 ms. A calling key waits for about six commits in a row |
+| The same, with no batch sent while the calls drain, and less competition for the cores | 246 ms, against 110 to 160 ms before the split. It passed. The two changes were not measured apart |
+| `--short`, seeds 1 and 2 | 1,917 and 869 ms. Its split starts one second after the JVMs' first input, when inputs already wait for 1.3 s. One load has a delivery timeout of 700 ms, which would explain the 13 and 48 client errors of earlier runs; these two had none |
+| 3 nodes grow to 15 under `bin/chaos external --rate 2000`, with default split settings and two worker threads each, on 16 cores | 48 partitions 83 s after the nodes' start, and 3 or 4 leaders on every node. No violation and no client error in 332,745 inputs. No partition was unavailable for over 296 ms |
+| The same with 13 nodes on 11 overloaded cores | 48 partitions, every node leads, and no violation. But inputs waited for up to 18 s while the new JVMs were cold, and 1,897 failed or had no outcome |

@@ -28,6 +28,10 @@ final class CutRules {
             summary.getChildren().keySet().forEach(childId -> parentIds.put(childId, id)));
   }
 
+  boolean isChild(int partition) {
+    return parentIds.containsKey(partition);
+  }
+
   /** Describes something that {@code partition} reflects and another one lacks, or returns null. */
   @Nullable String findViolation(int partition) {
     String violation = findMissingImport(partition);

@@ -38,6 +38,9 @@ public final class RestorePlanner {
   private final boolean isLatestPoint;
   private final Map<Integer, StreamEnd> streamEnds = new TreeMap<>();
 
+  /** Whether the cut precedes a split only because the child's first backup is too late for it. */
+  private boolean hasOmittedChild;
+
   /**
    * Chooses the timeline, and finds the ends of its streams.
    *
@@ -81,6 +84,7 @@ public final class RestorePlanner {
     }
     boolean isComplete =
         isLatestPoint
+            && !hasOmittedChild
             && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap)
             && partitions.stream()
                 .noneMatch(partition -> partition.point().summary().areArchivedCallsSuspended());
@@ -210,7 +214,11 @@ public final class RestorePlanner {
     for (Timeline.PartitionRange partition : timeline.partitions()) {
       cursors.put(
           partition.id(),
-          openCursor(partition.id(), requireNonNull(streamEnds.get(partition.id()))));
+          requireNonNull(
+              openCursor(
+                  partition.id(),
+                  /* isChild= */ false,
+                  requireNonNull(streamEnds.get(partition.id())))));
     }
     for (Timeline.PartitionRange partition : timeline.partitions()) {
       openChildren(partition.id(), cursors);
@@ -223,36 +231,52 @@ public final class RestorePlanner {
           .partitions()
           .forEach(partition -> collectSummaries(partition.id(), cursors, summaries));
       CutRules rules = new CutRules(summaries);
+      List<Integer> exhaustedChildIds = new ArrayList<>();
       for (int partition : List.copyOf(summaries.keySet())) {
         StreamCursor cursor = requireNonNull(cursors.get(partition));
         for (String violation; (violation = rules.findViolation(partition)) != null; ) {
+          if (rules.isChild(partition) && cursor.isAtStart()) {
+            exhaustedChildIds.add(partition);
+            break;
+          }
           cursor.moveBack(violation);
           summaries.put(partition, cursor.getPoint().summary());
           hasMoved = true;
         }
+      }
+      // Unless other moves remove such a child, its parent must go back before the cutover.
+      if (!hasMoved && !exhaustedChildIds.isEmpty()) {
+        exhaustedChildIds.forEach(cursors::remove);
+        hasOmittedChild = true;
+        hasMoved = true;
       }
     }
     cursors.keySet().retainAll(summaries.keySet());
     return cursors;
   }
 
-  /** A child without a backup has no cursor, so its parent moves back before the cutover. */
+  /**
+   * A child without a backup of that time has no cursor, so its parent moves back before the
+   * cutover.
+   */
   private void openChildren(int parentId, Map<Integer, StreamCursor> cursors) throws IOException {
     for (int childId :
         requireNonNull(cursors.get(parentId)).getPoint().summary().getChildren().keySet()) {
       StreamEnd end = findStreamEnd(timeline.id(), childId);
-      if (end != null) {
+      StreamCursor cursor = end == null ? null : openCursor(childId, /* isChild= */ true, end);
+      if (end != null && cursor != null) {
         streamEnds.put(childId, end);
-        cursors.put(childId, openCursor(childId, end));
+        cursors.put(childId, cursor);
         openChildren(childId, cursors);
       }
     }
   }
 
-  private StreamCursor openCursor(int partition, StreamEnd end) throws IOException {
+  private @Nullable StreamCursor openCursor(int partition, boolean isChild, StreamEnd end)
+      throws IOException {
     return target.time() == null
         ? StreamCursor.openAtEnd(partition, end.stream(), end.range())
-        : StreamCursor.openAtTime(partition, end.stream(), end.range(), target.time());
+        : StreamCursor.openAtTime(partition, isChild, end.stream(), end.range(), target.time());
   }
 
   /** Adds the state of {@code partition}, and of the descendants to which it has cut over. */

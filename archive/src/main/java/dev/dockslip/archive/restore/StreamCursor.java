@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A point of a partition's stream, which can only move back. It holds one segment in memory. */
 final class StreamCursor {
@@ -43,9 +44,13 @@ final class StreamCursor {
     return new StreamCursor(partition, stream, last.lastIndex(), stream.readSegment(last));
   }
 
-  /** Opens a cursor at the last entry whose time is at most {@code time}. */
-  static StreamCursor openAtTime(
-      int partition, ArchiveStream stream, SegmentRange last, Instant time) throws IOException {
+  /**
+   * Opens a cursor at the last entry whose time is at most {@code time}. Returns null for the child
+   * of a split whose first backup is later.
+   */
+  static @Nullable StreamCursor openAtTime(
+      int partition, boolean isChild, ArchiveStream stream, SegmentRange last, Instant time)
+      throws IOException {
     SegmentRange before = null;
     SegmentRange after = null;
     long low = 0;
@@ -66,6 +71,9 @@ final class StreamCursor {
       }
     }
     if (before == null) {
+      if (isChild && isBase(stream, requireNonNull(after).previousIndex())) {
+        return null;
+      }
       throw new ArchiveException(
           "the archive of partition %d starts at %s, after %s"
               .formatted(
@@ -98,6 +106,16 @@ final class StreamCursor {
 
   boolean hasCrossedGap() {
     return hasCrossedGap;
+  }
+
+  /** Returns whether the stream has no point before the current one, nor has ever had one. */
+  boolean isAtStart() throws IOException {
+    long index = getPoint().entry().index();
+    if (pointIndex > 0 || stream.findSegmentEndingAt(index) != null) {
+      return false;
+    }
+    checkIsBase(index);
+    return index == 0 || stream.findSegment(index - 1) == null;
   }
 
   /** Moves to the previous point that the archive has. {@code reason} explains a failure. */
@@ -148,10 +166,14 @@ final class StreamCursor {
   }
 
   private void checkIsBase(long index) throws IOException {
-    CheckpointManifest manifest = stream.findCheckpoint(index);
-    if (manifest == null || manifest.checkpoint().index() != index || !manifest.isBase()) {
+    if (!isBase(stream, index)) {
       throw stream.createMissingSegmentException(index);
     }
+  }
+
+  private static boolean isBase(ArchiveStream stream, long index) throws IOException {
+    CheckpointManifest manifest = stream.findCheckpoint(index);
+    return manifest != null && manifest.checkpoint().index() == index && manifest.isBase();
   }
 
   private void loadSegment(SegmentRange range) throws IOException {

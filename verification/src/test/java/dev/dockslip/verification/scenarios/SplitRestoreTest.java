@@ -6,10 +6,14 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -60,6 +64,72 @@ final class SplitRestoreTest extends ArchiveScenario {
     KEYS.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(4));
     assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
         .hasSameSizeAs(client.getPlacement().partitions());
+  }
+
+  @Test
+  void childWhoseFirstBackupHasAnUnarchivedMessageIsOmitted() throws IOException {
+    String receiver = splitDuringStoreOutage();
+    Set<String> earlierNames = Set.copyOf(store.getObjects().keySet());
+    processEvent(SplitScenario.KEPT_KEY, receiver);
+    endStoreOutage();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    String senderDirectory = getArchive().getPartitionDirectory(Placement.FOUNDING_TIMELINE_ID, 0);
+    store
+        .getObjects()
+        .keySet()
+        .removeIf(name -> name.contains(senderDirectory) && !earlierNames.contains(name));
+
+    RestorePlan plan = restoreCluster(RestoreTarget.LATEST, /* nodeCount= */ 3);
+
+    assertThat(plan.partitions()).hasSize(2);
+    assertThat(plan.isComplete()).isFalse();
+    assertThat(readCount(receiver)).isEqualTo(1);
+  }
+
+  @Test
+  void childWhoseFirstBackupFollowsTheTimeIsOmitted() throws IOException {
+    String receiver = splitDuringStoreOutage();
+    Instant time = getTrueTime();
+    runFor(Duration.ofSeconds(1));
+    processEvent(receiver, "");
+    endStoreOutage();
+
+    RestorePlan plan = restoreCluster(new RestoreTarget(null, null, time), /* nodeCount= */ 3);
+
+    assertThat(plan.partitions()).hasSize(2);
+    assertThat(readCount(receiver)).isEqualTo(1);
+  }
+
+  /** Splits partition 1, and returns a key of the child. An event names a message's receiver. */
+  private String splitDuringStoreOutage() {
+    partitionCount = 2;
+    eventHandler =
+        (context, event) -> {
+          context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
+          if (event.startsWith("key")) {
+            context.send(ITEMS, event, "");
+          }
+        };
+    startCluster();
+    long firstHash = SplitScenario.MIDDLE_HASH + SplitScenario.MIDDLE_HASH / 2;
+    String key = SplitScenario.findKey("key", firstHash, Long.MAX_VALUE);
+    processEvent(key, "");
+    runFor(Duration.ofSeconds(10));
+    var _ = client.getClusterAdmin().startSplit(firstHash);
+    // Its first election needs the store.
+    waitUntil("the child has a leader", () -> cluster.findLeader(2).isPresent());
+    store.setAvailable(false);
+    awaitResult(client.getClusterAdmin().waitForSplit(firstHash, Duration.ofMinutes(1)));
+    runFor(Duration.ofSeconds(1));
+    return key;
+  }
+
+  /** The large events cause the checkpoint that becomes the child's first backup. */
+  private void endStoreOutage() {
+    processLargeEvents(
+        SplitScenario.findKey("large", Long.MAX_VALUE - Long.MAX_VALUE / 8, Long.MAX_VALUE), 100);
+    store.setAvailable(true);
+    runFor(Duration.ofSeconds(10));
   }
 
   private ChildState findChildState(Instant time) throws IOException {

@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.fault;
 
+import dev.dockslip.engine.replication.PartitionStatus;
+import dev.dockslip.raft.Health;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.verification.simulation.disk.SimulatedDisk;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
@@ -9,6 +11,7 @@ import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +130,16 @@ final class DataLossFaults {
       damagedNodes.remove(node);
       simulator.incrementCounter("storage.recoveries_completed");
     } else {
-      int process = node.isRecovering() ? node.getStartCount() : recoveringProcess;
+      int process = hasNoticedDamage(node) ? node.getStartCount() : recoveringProcess;
       simulator.schedule(RECOVERY_POLL_INTERVAL.toNanos(), () -> pollRecovery(node, process));
     }
+  }
+
+  /** A node that only opens the replica of a split's child has not detected its rollback yet. */
+  private static boolean hasNoticedDamage(SimulatedNode node) {
+    List<PartitionStatus> replicas = node.getStatus();
+    return node.isRecovering()
+        && (replicas.isEmpty()
+            || replicas.stream().anyMatch(replica -> replica.health() == Health.RECOVERING));
   }
 }
