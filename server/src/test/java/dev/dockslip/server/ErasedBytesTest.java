@@ -71,19 +71,27 @@ class ErasedBytesTest {
   private static void awaitPurges(ScriptedCluster cluster, Instant time) {
     for (LocalNode node : cluster.nodes.getNodes()) {
       ApiClient api = new ApiClient(node.getHttpUrl());
-      Conditions.waitUntil(
-          "node " + node.getId() + " has purged",
-          () -> {
-            Instant requestTime = Instant.now();
-            Matcher lag =
-                Pattern.compile("(?m)^dockslip_erasure_lag_seconds (.*)$")
-                    .matcher(api.get("/metrics").text());
-            return lag.find()
-                && requestTime
-                    .minusMillis((long) (1000 * Double.parseDouble(lag.group(1))))
-                    .isAfter(time);
-          });
+      for (Instant purged = readPurgedTime(api);
+          !purged.isAfter(time);
+          purged = readPurgedTime(api)) {
+        // A cycle needs about 100 fsyncs, so each one has a timeout of its own.
+        Instant previous = purged;
+        Conditions.waitUntil(
+            "node " + node.getId() + " has purged again",
+            () -> readPurgedTime(api).isAfter(previous.plusMillis(100)));
+      }
     }
+  }
+
+  /** Returns a lower bound on the time before which the node has purged everything. */
+  private static Instant readPurgedTime(ApiClient api) {
+    Instant requestTime = Instant.now();
+    Matcher lag =
+        Pattern.compile("(?m)^dockslip_erasure_lag_seconds (.*)$")
+            .matcher(api.get("/metrics").text());
+    return lag.find()
+        ? requestTime.minusMillis((long) Math.ceil(1000 * Double.parseDouble(lag.group(1))))
+        : Instant.EPOCH;
   }
 
   private static List<String> findFiles(List<LocalNode> stoppedNodes) throws IOException {
