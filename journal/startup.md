@@ -233,6 +233,10 @@ A node now declines all partitions until it has replayed every log.
 
 Seconds without any fault had about 200 ms in those runs, so the failover's 300 ms is close to the noise.
 
+**Populating the heap can block the start.** In two of our starts, the main thread did almost nothing for 2 to 3 s, exactly while the populating threads used one to two
+cores. `madvise` holds the lock of the address space, and this host supplies pages slowly, so we think that each `mmap` or `mprotect` waits for a chunk. Pauses between the chunks
+are untried.
+
 ## Warming the application's code
 
 `HandlerWarmUp` repeats committed invocations on a node that has not led yet.
@@ -254,4 +258,4 @@ had 250 ms. It misses 100 ms, so the leadership ramp and the built-in warm-up st
 and the timers and the input had caught up after 60 s. A new producer had a p99 of 6.0 s. The generator held back 3.2 million events, so all of that is optimistic.
 
 Each node replayed all twelve replicas at once, although clients wait only for the four that it leads. Followers now wait while a leader on their node replays, and makes
-progress. **We have not measured that change.** It cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.
+progress. **We have not measured that change by itself.** It cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.

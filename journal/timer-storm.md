@@ -165,3 +165,20 @@ load during its failures: an outage of 13.8 s, a drain of 18.4 s and a live p99 
 Its p99 once counted from the first firing. That rewarded a deferral, and without one it only measured the inputs that had been held for the outage.
 Every figure now counts from the nodes' start or readiness. The resend ends when each partition has acknowledged one input within 100 ms. A
 system could postpone that moment, so it has the drain's limit of 20 s, and a second producer without a backlog is measured throughout.
+
+## Where the storm's time goes now
+
+Single runs of seed 3403 on 16 cores of a busy machine, in seconds from the nodes' start:
+
+| | first acknowledgement | ready | last firing | no backlog | live p99 after the resend, ms | p99 of the new producer, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| With the warm-up of handlers | **7.0** | 7.0 | **30.0** | 30.0 | 76 | **480** |
+| Also the leaders' replay first, and four times the budget's floor | 5.9 | 13.6 | 32.2 | 37.8 | 32 | **664** |
+
+The first run drained in 23.1 s from readiness, against the limit of 20. The second one's 18.6 s is no gain: one node was ready late.
+
+- **The optimizing compiler** took about two cores per node for the first 10 s, over half of each node's time. The workers got about one.
+- **Reading in storage order is not built.** The row reads of all three replicas were about a seventh of the nodes' time during the drain, from
+  the page cache. Rows are no longer sorted by key, so it would need reads that are sorted and merged by file offset. It should matter more after a power loss.
+- **A higher floor is not on main.** The cores were saturated, so it took them from the resend, which fell from about 95,000 to 45,000 inputs/s and ended 15 s later. That
+  run also had only two nodes for its first 6 s.
