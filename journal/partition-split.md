@@ -159,6 +159,8 @@ A copy that resumes after a change of leader, cancelling a split, and merges. Me
 
 The split of 2 GiB is in [Performance](../docs/performance.md#splits). The first version copied 2.2 GiB in 40 s, with a p99 of 412 ms in its worst 10 s.
 This one takes 62 s, probably because each batch waits for all voters. The longest wait came when the copy started, not at the cutover; its cause was not examined.
+Timers appeared 2.9 s late. The benchmark sees them through emits, whose p99 was 1.7 s in a smaller run. The likely cause, from reading the code: the cutover
+restarts the leader, and so `ConsumerGroups`, which assigns nothing for 2.5 s. Keeping the member lists across that restart was not built.
 
 The other runs shared a machine with a load average of 60 to 140, one run each.
 
@@ -170,3 +172,4 @@ The other runs shared a machine with a load average of 60 to 140, one run each.
 | `--short`, seeds 1 and 2 | 1,917 and 869 ms. Its split starts one second after the JVMs' first input, when inputs already wait for 1.3 s. One load has a delivery timeout of 700 ms, which would explain the 13 and 48 client errors of earlier runs; these two had none |
 | 3 nodes grow to 15 under `bin/chaos external --rate 2000`, with default split settings and two worker threads each, on 16 cores | 48 partitions 83 s after the nodes' start, and 3 or 4 leaders on every node. No violation and no client error in 332,745 inputs. No partition was unavailable for over 296 ms |
 | The same with 13 nodes on 11 overloaded cores | 48 partitions, every node leads, and no violation. But inputs waited for up to 18 s while the new JVMs were cold, and 1,897 failed or had no outcome |
+| `fleet` with calls, 30,000 keys and 3,000 events/s in one partition | The split took 6 s, and the longest wait was 827 ms. Beside a compilation on the same cores: 10 s and 5.2 s |
