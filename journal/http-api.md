@@ -83,3 +83,6 @@ A stateless gateway has no ordered source, and a trial user who reused a positio
 | **Each line is a single event, 1,024 at a time** | Nothing new is stored, and a line deduplicates against a single request. It costs a frame and a stored key per line; the rate was not measured |
 
 Sending a key's lines one after the other would give a hub one event per commit. Each line names its predecessor instead, which the partition already checks.
+
+The first version answered 429 at the first refusal. On a loaded machine, a batch's own 1,024 requests were enough to cause one. Refused lines are now repeated
+for up to 10 s, in passes with a quarter as many in flight.

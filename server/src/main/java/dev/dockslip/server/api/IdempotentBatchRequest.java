@@ -16,6 +16,7 @@ import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,8 +24,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +36,12 @@ import org.jspecify.annotations.Nullable;
  * is a single event that names the previous line of its key, so no refusal reorders a key's events.
  */
 final class IdempotentBatchRequest implements BodyHandler {
-  /** How long lines wait for their processing, and how long others start after a refusal. */
+  /** How long lines wait for their processing, and how long refused ones are repeated. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
   private static final int MAX_IN_FLIGHT_COUNT = 1024;
+  private static final int MIN_IN_FLIGHT_COUNT = 16;
+  private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_LISTED_CONFLICT_COUNT = 1000;
 
   private final DockslipClient client;
@@ -66,53 +72,85 @@ final class IdempotentBatchRequest implements BodyHandler {
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
     List<Line> lines = parser.finishBatch();
     Delivery delivery =
-        new Delivery(lines.iterator(), new BatchResults(lines, awaitsProcessing, memory));
+        new Delivery(
+            linkLines(lines).iterator(), new BatchResults(lines, awaitsProcessing, memory));
     delivery.submitLines();
     return delivery.completion.thenApply(_ -> delivery.createResponse());
   }
 
+  /** A repeated line follows itself, and precedes none: it succeeds whatever came between. */
+  private static List<LinkedLine> linkLines(List<Line> lines) {
+    Map<List<String>, String> lastKeys = new HashMap<>();
+    Set<List<String>> events = new HashSet<>();
+    List<LinkedLine> linked = new ArrayList<>();
+    for (Line line : lines) {
+      Submission event = line.submission();
+      String idempotencyKey = requireNonNull(line.idempotencyKey());
+      boolean isFirst = events.add(List.of(event.keyType(), event.key(), idempotencyKey));
+      linked.add(
+          new LinkedLine(
+              line,
+              isFirst
+                  ? lastKeys.put(List.of(event.keyType(), event.key()), idempotencyKey)
+                  : idempotencyKey));
+    }
+    return linked;
+  }
+
+  private record LinkedLine(Line line, @Nullable String previousKey) {}
+
   /** The submission of the validated lines. Used on the HTTP loop only. */
   private final class Delivery {
-    private final Iterator<Line> remainingLines;
     private final BatchResults results;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
-    private final Map<List<String>, String> lastIdempotencyKeys = new HashMap<>();
-    private final Set<List<String>> submittedEvents = new HashSet<>();
     private final BitSet conflictingLineNumbers = new BitSet();
+    private Iterator<LinkedLine> remainingLines;
+    private SortedMap<Integer, LinkedLine> refusedLines = new TreeMap<>();
+    private int maxInFlightCount = MAX_IN_FLIGHT_COUNT;
     private int inFlightCount;
     private @Nullable Problem firstRefusal;
     private boolean mayBeApplied;
 
-    Delivery(Iterator<Line> remainingLines, BatchResults results) {
+    Delivery(Iterator<LinkedLine> remainingLines, BatchResults results) {
       this.remainingLines = remainingLines;
       this.results = results;
     }
 
     void submitLines() {
       long remainingNanos = Math.max(0, deadlineNanos - System.nanoTime());
-      while (inFlightCount < MAX_IN_FLIGHT_COUNT
+      while (inFlightCount < maxInFlightCount
           && remainingLines.hasNext()
           && (firstRefusal == null || remainingNanos > 0)) {
         submitLine(remainingLines.next(), Duration.ofNanos(awaitsProcessing ? remainingNanos : 0));
       }
-      if (inFlightCount == 0) {
-        completion.complete(null);
+      if (inFlightCount > 0) {
+        return;
       }
+      if (refusedLines.isEmpty() || remainingNanos == 0) {
+        completion.complete(null);
+        return;
+      }
+      // The batch's own lines may have overloaded a partition, so the next pass sends fewer at
+      // once.
+      maxInFlightCount = Math.max(MIN_IN_FLIGHT_COUNT, maxInFlightCount / 4);
+      CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, loop)
+          .execute(this::startNextPass);
     }
 
-    private void submitLine(Line line, Duration maxWait) {
-      Submission submission = line.submission().withTraceContext(traceContext);
-      String idempotencyKey = requireNonNull(line.idempotencyKey());
-      // A repeated line must not become a predecessor, since it succeeds whatever came between.
-      String previousKey =
-          submittedEvents.add(List.of(submission.keyType(), submission.key(), idempotencyKey))
-              ? lastIdempotencyKeys.put(
-                  List.of(submission.keyType(), submission.key()), idempotencyKey)
-              : idempotencyKey;
+    private void startNextPass() {
+      remainingLines = refusedLines.values().iterator();
+      refusedLines = new TreeMap<>();
+      firstRefusal = null;
+      submitLines();
+    }
+
+    private void submitLine(LinkedLine linked, Duration maxWait) {
+      Submission submission = linked.line().submission().withTraceContext(traceContext);
+      String idempotencyKey = requireNonNull(linked.line().idempotencyKey());
       CompletableFuture<Outcome> outcome;
       try {
-        outcome = client.submitEvent(submission, idempotencyKey, previousKey, maxWait);
+        outcome = client.submitEvent(submission, idempotencyKey, linked.previousKey(), maxWait);
       } catch (RuntimeException refusal) {
         outcome = CompletableFuture.failedFuture(refusal);
       }
@@ -122,24 +160,25 @@ final class IdempotentBatchRequest implements BodyHandler {
               (result, failure) -> {
                 inFlightCount--;
                 if (failure == null) {
-                  addOutcome(line, result);
+                  addOutcome(linked, result);
                 } else {
-                  addRefusal(line, Problem.fromFailure(failure));
+                  addRefusal(linked, Problem.fromFailure(failure));
                 }
                 submitLines();
               },
               loop);
     }
 
-    private void addOutcome(Line line, Outcome outcome) {
+    private void addOutcome(LinkedLine linked, Outcome outcome) {
       switch (outcome.status()) {
         case NOT_APPLIED ->
-            addRefusal(line, new Problem(ProblemType.UNAVAILABLE, requireNonNull(outcome.error())));
+            addRefusal(
+                linked, new Problem(ProblemType.UNAVAILABLE, requireNonNull(outcome.error())));
         case UNKNOWN ->
-            addRefusal(line, new Problem(ProblemType.TIMEOUT, requireNonNull(outcome.error())));
+            addRefusal(linked, new Problem(ProblemType.TIMEOUT, requireNonNull(outcome.error())));
         default -> {
           mayBeApplied = true;
-          results.addNewOutcome(line, outcome);
+          results.addNewOutcome(linked.line(), outcome);
         }
       }
     }
@@ -147,11 +186,15 @@ final class IdempotentBatchRequest implements BodyHandler {
     /**
      * A missing predecessor follows from another line's refusal, or from a failover between them.
      */
-    private void addRefusal(Line line, Problem problem) {
+    private void addRefusal(LinkedLine linked, Problem problem) {
+      Line line = linked.line();
       mayBeApplied |= problem.getOutcome() != Outcome.Status.NOT_APPLIED;
       if (problem.getType() == ProblemType.CONFLICT) {
         conflictingLineNumbers.set(line.number());
-      } else if (firstRefusal == null) {
+        return;
+      }
+      refusedLines.put(line.number(), linked);
+      if (firstRefusal == null) {
         ProblemType type =
             problem.getType() == ProblemType.PREDECESSOR_MISSING
                 ? ProblemType.UNAVAILABLE
