@@ -75,6 +75,22 @@ In one cluster, a counter then showed that a node read 1% of its main rows from 
 The rule has two costs. The preload writes more checkpoints, so RocksDB's first compaction comes earlier. And once main rows fill 60% of the cache, large values that
 change repeatedly are written up to four times as often. We did not measure the latter.
 
+## Results
+
+`bin/bench --workload fleet --keys 2000000 --server-jvm-option=-Xmx4g --server-cores 0-7 --client-cores 8-15 --read-back-interval 2000 --rate max --nominal-rate 350000 --duration 25`,
+in three alternating, verified runs on an otherwise idle virtual machine. The second commit has all changes above.
+
+| | `1312b2b8` | `c6e87c59` |
+| --- | --- | --- |
+| Events/s | 285,192; 310,164; 345,122 | 367,626; 345,305; 383,782 |
+| CPU per event, µs | 27.7, 25.4, 22.7 | 21.4, 22.6, 19.8 |
+| Commit p99, ms | 1,160; 662; 501 | 313; 496; 270 |
+| Disk bytes per event, while the log's segments are first filled | 1,795; 1,661; 1,545 | 1,455; 1,504; 1,404 |
+| The vCPUs' wait for their host, s | 4.8, 5.6, 5.1 | 1.6, 1.7, 2.1 |
+
+**The medians' difference of 4 µs overstates the gain.** The host became faster during the series, and the threads of the services, which did not change, also took a tenth less.
+The profiles and the replay explain about 2 µs, against a goal of 3.5. With 4 million keys, two runs on a busy machine wrote 1,092 and 1,117 disk bytes per event, against 1,160.
+
 ## Replicas that do not apply
 
 An earlier prototype whose followers discarded their entries had gained up to 4.5 µs, and could not fail over. We measured what complete designs would add, with
