@@ -20,10 +20,12 @@ nodes behind TCP proxies, about 1,200 events/s, and bursts of 20,000 events of u
 | Its bytes leave nodes and archive, and a restore does not bring them back | Eight random markers are searched in all files, without decompressing them. A control marker must be found |
 | A deployment keeps every promise, and a bad jar changes nothing | Deployments and rollbacks in the history check; nine bad jars; a node that misses two deployments |
 | Format 3 can be split | 30,007 keys of `57d229ee`, with dead letters, paused keys, maps, timers, retained replies and an HTTP cursor, are upgraded, split five times, exported and restored onto four nodes |
+| `recover` works after splits | From a current survivor, and from one that predates two splits; then a resend and another split |
+| Idle keys expire, except paused ones and those with a timer; a batch with idempotency keys applies once | One case each, across a split and a kill |
 | A restore of Kafka never makes a source skip records | Six variants: an identical last record with a stopped, paused or killed source; a deleted one; a source that has read nothing; a harmless restore |
 
-Read, but not run: REST services and OAuth, idle expiry, batches with idempotency keys, and the detection of slow nodes.
-Not covered: automatic splits, spans, TLS, S3, wrong clocks, and `recover` after a split.
+The directed cases of this table passed. Read, but not run: REST services and OAuth, the final rule for added fields, and expiry under a lagging source.
+Not covered: splits for added nodes or hot keys, slow nodes, spans, TLS, S3 and wrong clocks.
 
 ## Finds
 
@@ -39,7 +41,8 @@ Not covered: automatic splits, spans, TLS, S3, wrong clocks, and `recover` after
 | The HTTP example could leave a child's emits held, after a crash or a page of erased emits | stall | reading | Fixed in the example and the manual |
 | A broadcast created a deleted key again | wrong answer | reading | Fixed |
 | After a restore to an earlier time, resent inputs create an erased key again | documentation | reading | `restore` names those keys |
-| With 240 partitions, a resumed key's inbox drained at 30 to 60 inputs/s | availability | `bin/chaos poison` | The floor of the background budget was divided among all leaders, also the idle ones |
+| With 240 partitions, a resumed key's inbox drained at 30 to 60 inputs/s | availability | `bin/chaos poison` | Fixed: the background budget was divided among all leaders, also the idle ones. 488,692 inputs then ran in about 40 s |
+| In a batch with idempotency keys, a line that follows a duplicate or a conflict applies although an earlier line of its key was refused | order | reading; not reproduced | Not changed. The manual now states the exception |
 | `bin/package` failed twice, on Javadoc references | build | packaging | Fixed |
 
 A wrong guess: that the first failure of `poison` was only its own timeout, which measured speed instead of progress. With that corrected,
@@ -55,6 +58,8 @@ the scenario ran for seven minutes without end, and showed the slow inbox.
 | 304 | `fc9cc94f` | 6 splits, 32 broadcasts, 5 bursts | 443,778 | passed |
 | 305 | `1312b2b8` | 3 splits, 4 deployments, 87 erasures, 2 bursts, an archive | 380,161 | **one repeated key in a search**; no other violation |
 | 306 | `c6e87c59` | 3 splits, 197 erasures, 3 bursts, `limits.dirty-state=4MiB` | 434,004 | passed |
+| 307 | `8c38a491` | automatic splits from 2 to 28 partitions at `cluster.max-partition-size=1MiB`, four nodes, 5 deployments, 6 bursts | 491,681 | passed |
+| 308 | deferred entries, just before they were merged | 2 splits, 1 burst, long gaps between faults | 393,575 | passed; the 5 s deadline applied to 7,185 firings |
 
 In seed 303, the checker counted a cluster as healthy 22 s after a restart, but at a load average of 170 the nodes needed over 20 s just to listen. The
 timers were not traced one by one. Since then a restart ends when the nodes are ready. With faults this dense, the 5 s deadline applied to few firings, and in seeds 302, 305 and 306 to none.
@@ -67,7 +72,10 @@ The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 repor
 | --- | --- | --- |
 | `kill`, `disk`, `zombie`, `partition`, `restore`, `operator`, `rebalance` | `ee7f2c35`, seed 3101, 50,000 events/s | passed with their limits; 39.7 million acknowledged inputs |
 | `interfaces` | the same | **No verdict.** It ended early after its second kill of all nodes, at a load average of 170, and was stopped during the check |
+| `split` | `c6e87c59`, seed 3103, 50,000 events/s | passed; 4.6 million acknowledged inputs, and a longest wait of 605 ms in the first split |
 | `poison`, seed 3102, 5,000 events/s | `fc9cc94f` and `ccd1799f` | **Did not finish** its sixth step, for the slow inbox. The first run's history had no other violation |
+
+The tester did not run the other scenarios.
 
 ## Changed tests
 
@@ -77,5 +85,7 @@ The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 repor
 | `timer-storm` measures from the nodes' start, and the live p99 from the end of the resend | Accepted: the resend has a limit of its own, and no limit counts from the first firing |
 | `SlowLinkTest`'s expected failure became a passing test with earlier traffic | A narrower case. The original is a limit in the manual |
 | `KafkaFaultTest` kills the broker at any point again | A wider fault. Only after the sink's documented stop may earlier emits repeat, once each |
+| The simulator's injector no longer takes the opening of a child's replica for the recovery of a disk | Accepted: it had damaged a majority, which is outside the fault model |
+| `FormerReplicaRestoreTest` waits a second before its power loss | Accepted from its description: that establishes the precondition, and no assertion changed |
 | `SplitTest` declares its manual consumer's partitions | As strict |
 | `poison` awaits a paused key's count before its outcomes | The tester's change, which another model reviewed: the same checks in another order |
