@@ -111,3 +111,8 @@ One run of `bin/chaos slow-node --seed 3402` at 50,000 events/s, on 16 cores of 
 - **A disk's limit was 40 ms at first.** Simulator seed 88 reached it with ordinary jitter. The followers' syncs commit anyway, so it is now 100 ms.
 - **The last partition.** On three machines, shedding took under a second each time. But a node whose host withheld 5.5 of 8 cores kept its
   last partition, which had a p99 of 27 s. A hot key causes no stolen time, so that partition now moves too.
+
+After those fixes, seed 3405 recovered from the slow disk, the narrow links and the quota within 2, 3 and 1 s, with one election per partition. It still **failed twice**:
+
+- On a contended core, the node kept up, with latencies of 80 to 200 ms. That is below every threshold, so it kept its partitions, and the last bad second was the 10th.
+- All three heaps grew by about 335 MiB, against the limit of 323. The shorter first run had 297. We did not trace it.
