@@ -78,3 +78,6 @@ The leader is still far above its floor of about 2 µs. These are µs per event 
 
 **A wrong guess.** We expected a tenth from the copies on `experiments/leader-path`, and got less than 4% together with admission. Its time is cache misses and
 Jackson. Its fixture also creates a session per request, so it overstates the look-up of a sender.
+
+**Seed 11 of the simulator** then reported a handler timeout without a cause. The run had taken 73 ms, with a timeout of 50, and was abandoned while its result waited
+in a long mailbox. The simulator forgot a run once it had returned. It now keeps the run's duration until the partition is idle.

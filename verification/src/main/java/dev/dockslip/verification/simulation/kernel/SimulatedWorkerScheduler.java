@@ -77,6 +77,10 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final class WorkerLoop {
     private final PartitionWorker worker;
     private final Map<HandlerRun, Long> detachNanosByRun = new LinkedHashMap<>();
+
+    /** A run that has exceeded its timeout can be abandoned while its result is in the mailbox. */
+    private final Map<HandlerRun, Duration> durationsByCompletedRun = new LinkedHashMap<>();
+
     private boolean isRunning;
     private boolean isWoken;
 
@@ -103,6 +107,8 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
         isRunning = false;
         if (isWoken) {
           wake();
+        } else {
+          durationsByCompletedRun.clear();
         }
         return;
       }
@@ -139,7 +145,11 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
             }
             scheduleStep(
                 () -> {
-                  detachNanosByRun.remove(run);
+                  Long detachNanos = detachNanosByRun.remove(run);
+                  if (detachNanos != null) {
+                    durationsByCompletedRun.put(
+                        run, Duration.ofNanos(simulator.getNowNanos() - detachNanos));
+                  }
                   worker.complete(run);
                 });
           });
@@ -147,6 +157,15 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
     }
 
     private void reportAbandonedRuns() {
+      var completedRuns = durationsByCompletedRun.entrySet().iterator();
+      while (completedRuns.hasNext()) {
+        var entry = completedRuns.next();
+        if (entry.getKey().isAbandoned()) {
+          abandonmentListener.accept(entry.getKey(), entry.getValue());
+          completedRuns.remove();
+        }
+      }
+
       var entries = detachNanosByRun.entrySet().iterator();
       while (entries.hasNext()) {
         var entry = entries.next();
