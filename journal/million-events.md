@@ -49,3 +49,71 @@ expected 12 partitions to be too few, as in [an earlier run](unlanded/node-batch
 
 **Question:** does a cluster with the default settings grow from three machines to twelve with 4 million keys, and then hold the target, also
 without a zone? Three machines cannot show the moves and splits, 200 producers on 48 partitions, or the tail of four copysets.
+
+The first run had commit `fc9cc94f`, without [the handling of slow nodes](slow-nodes.md), and six generators. It was verified: 358 million events and 20 million firings.
+
+| step | result |
+| --- | --- |
+| Growth with 4 million keys | Nine moves took 91 s, and 36 splits about a minute more. Each node then led 4 of 48 partitions |
+| The other 21 million keys | 98 s |
+| 1,000,000/s, directly after them | 930,000/s, with a p99 of 16 to 54 s |
+| 1,000,000/s again | No backlog. The p99 was 314 to 2,863 ms in six windows, and 344 to 985 ms in the four in and after which a zone failed |
+| 1,500,000/s on two zones | 633,000/s: the slowest copyset filled the generators' windows. Rebuilds started during it |
+
+The hosts withheld 2 to 4.5 of the 8 cores from five nodes and two generators for minutes. Measured from outside, the median machine was 64% busy and the
+busiest 73%. An undisturbed node took 3.5 to 4.5 cores, and its tunnels 1.3 more. Their round trip rose from 2 ms to between 5 and 11, and to 20 to 60 on the
+contended machines. A generator took 3 cores.
+
+The run also showed a move for balance starting while 40 rebuilds waited. Repairs now come first in a plan, and no other move starts while one runs.
+
+## Coalesced writes, and a rebuild
+
+**Questions for four machines:** how much CPU time do fewer packets save where each passes a tunnel, and at what latency? How long does the rebuild
+of a dead node's 4 million keys take? One machine has neither the tunnels nor a disk per node.
+
+At the target, a producer sends about 100 events a second to a partition, so a batch is one event. Each client wrote to each node about once per
+millisecond, so the packets grew with clients times nodes. `SendPacer` does not prevent that, since answers and lingers wake senders too.
+
+One build switched `WriteCoalescer` every 10 s, at 250,000 events/s from 12 clients on three nodes. Cells are cores, and means of two or three slices per machine.
+
+| writes per response time; longest delay | node's process | node's tunnels | generator's tunnels | commit time in the leader, ms |
+| --- | --- | --- | --- | --- |
+| Unlimited | 3.16 | 1.14 | 0.94 | 21.6 |
+| **4; 5 ms** | 2.89 | 0.89 | 0.74 | 20.3 |
+| 2; 10 ms | 2.76 | 0.80 | 0.66 | 20.4 |
+
+That saves 12% of a node. The clients' latency varied too much with the hosts to show the price, which is by design an eighth of the response time on
+average. We kept the shorter delay for that reason. **One machine was not measured.**
+
+**It is not in the client**, but in `experiments/write-coalescing`. Its shifted timing made `SimulationTest` fail three times, each apparently for a cause elsewhere. Two are
+fixed: a restore across a split, and a healthy disk that counted as slow. The third is open. With the patch on `92902050`, seed 11 pauses a key because its
+handler "did not return", although the history has no timeout of that invocation. We do not know whether the engine or the simulator's record is wrong.
+
+| not built | why |
+| --- | --- |
+| One request and one answer per client and node | Decoding and routing the frames is 2.5% of a node. The slowest partition would delay the others |
+| Messages batched per pair of nodes | `fleet` sends none |
+| [Opening a producer without every partition](unlanded/producer-opening.md) | It needs a second look since splits, and limited none of these runs |
+
+**The rebuild** sent each partition's journal at 20 MiB/s, two at a time, so a full log of 4 GiB alone needed 100 s. A replica that replaces a dead node now
+gets it at full speed. With 4 million keys, a full log and 100,000 events/s, all 12 replicas voted 86 s after the first move started, against a goal of 60 s. The
+p99 was at most 240 ms. We did not run the old code.
+
+- Ten partitions took 6 to 8 s each, with the receiver's disk at 250 MB/s. Each then kept its slot for 2 to 3 s more, until the controller had its report.
+- Two took 18 and 39 s. Their leader shed them in mid-transfer, which starts it again.
+- Sending the journal [after the rows](unlanded/bulk-transfers.md) would halve the bytes before the vote, and is not built.
+
+## Keys beyond the heap
+
+**Question for three machines:** what share of the saturation with 4 million keys remains with 12 million, on heaps of 4 GiB? Three
+replicas of 12 million keys do not fit the disk of the one machine that we can use.
+
+One verified run each on the same three 4-core machines with 16 GiB, at `c6e87c59` with coalesced writes, `log.retention = 2GiB`, and 60 s of `--rate max`:
+
+| keys | events/s | events per firing | CPU of the nodes' processes per event, µs |
+| --- | --- | --- | --- |
+| 4 million | 203,170 | 30.6 | 33 |
+| 12 million | 178,442 | 26.7 | 50 |
+
+The rates give 88%, which overstates it: during the first run, the training of the AOT cache took half a core per node, and one host 0.8. The CPU time gives
+66%. The difference is in scans, at 0.5 of a core per node, and in checkpoints and compaction.

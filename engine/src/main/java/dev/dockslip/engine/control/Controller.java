@@ -300,6 +300,7 @@ final class Controller {
       plannedPartitionCount = placement.partitions().size();
       ReceiverCapacity capacity = createReceiverCapacity(placement);
       moves.setPlan(
+          placement,
           ReplicaPlanner.planMoves(
               placement, avoidedNodes, capacity, listHotPartitions(placement), isBalanceDue));
       planExpiryNanos =

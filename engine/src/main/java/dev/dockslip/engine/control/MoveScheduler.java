@@ -42,6 +42,10 @@ final class MoveScheduler {
       receiverIds.addAll(newIds);
     }
 
+    boolean isEmpty() {
+      return senderIds.isEmpty();
+    }
+
     boolean hasCapacity(int senderId, List<Integer> newIds) {
       return Collections.frequency(senderIds, senderId) < MAX_MOVES_PER_NODE
           && newIds.stream()
@@ -67,11 +71,17 @@ final class MoveScheduler {
     this.initialVersion = initialVersion;
   }
 
-  /** Replaces the plan. The busiest partitions move last, to nodes that are warm by then. */
-  void setPlan(Map<Integer, List<Integer>> newPlan) {
+  /**
+   * Replaces the plan. Repairs come first, and the busiest partitions last, to nodes that are warm
+   * by then.
+   */
+  void setPlan(Placement placement, Map<Integer, List<Integer>> newPlan) {
     plan = new LinkedHashMap<>();
     newPlan.keySet().stream()
-        .sorted(Comparator.comparingDouble(reports::getRunsPerSecond))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(
+                    group -> !hasIneligibleTarget(placement, placement.getGroup(group)))
+                .thenComparingDouble(reports::getRunsPerSecond))
         .forEach(group -> plan.put(group, requireNonNull(newPlan.get(group))));
   }
 
@@ -90,6 +100,7 @@ final class MoveScheduler {
       long nowNanos,
       long minTimeNanos) {
     // Repairs have their own limits, because a move that only balances can wait indefinitely.
+    // No such move starts while a repair runs.
     Transfers repairs = new Transfers();
     Transfers all = new Transfers();
     for (Placement.Partition group : placement.listGroups()) {
@@ -137,7 +148,8 @@ final class MoveScheduler {
                   && !draft.hasChanged(group)
               : (isRepair ? repairs : all).hasCapacity(report.leaderId(), newIds)
                   && (isRepair
-                      || newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos)));
+                      || (repairs.isEmpty()
+                          && newIds.stream().noneMatch(nodeId -> isRampPaused(nodeId, nowNanos))));
       if (canStart) {
         LOGGER.info(
             "Moving partition {} from nodes {} to nodes {}", group.id(), group.getTarget(), target);

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * log after that checkpoint while the follower catches up.
  *
  * <p>A follower that a move adds first gets the retained entries up to the checkpoint, which are
- * the keys' journals. They are much larger than the rows, so they are sent at one chunk per tick.
+ * the keys' journals. They are much larger than the rows, so they are sent at one chunk per tick,
+ * unless the follower replaces a dead node.
  */
 final class SnapshotSender implements PeerConnections.Handler {
   /** The limit for all partitions of a node together. */
@@ -50,6 +51,7 @@ final class SnapshotSender implements PeerConnections.Handler {
   private long retainedIndex;
   private int credit;
   private boolean isReadingJournal;
+  private final boolean isRebuilding;
 
   /** The entries that remain to be sent before the rows are those after this index. */
   private long sentJournalIndex;
@@ -77,6 +79,10 @@ final class SnapshotSender implements PeerConnections.Handler {
     this.host = host;
     this.journal = journal;
     this.followerId = followerId;
+    this.isRebuilding =
+        partition.leaving().stream()
+            .map(host.placement::findMember)
+            .anyMatch(member -> member != null && member.dead());
     this.executor = host.createSerialExecutor();
     this.retainedIndex = store.getCheckpoint().index();
     executor.execute(() -> openReader(partition, term));
@@ -143,7 +149,7 @@ final class SnapshotSender implements PeerConnections.Handler {
     }
     elapsedTicks = 0;
     credit += granted.chunkCount();
-    sendRowChunks();
+    continueTransfer();
   }
 
   @Override
@@ -193,6 +199,15 @@ final class SnapshotSender implements PeerConnections.Handler {
       credit--;
       sentJournalIndex = entries.getLast().index();
       requireNonNull(connection).send(PeerMessage.encodeFrame(new JournalChunk(entries)));
+      continueTransfer();
+    } else {
+      sendRowChunks();
+    }
+  }
+
+  private void continueTransfer() {
+    if (isRebuilding) {
+      sendJournalChunk();
     }
     sendRowChunks();
   }

@@ -228,6 +228,27 @@ final class ControllerTest {
   }
 
   @Test
+  void noBalancingMoveStartsWhileRepairsRun() {
+    startCluster(9);
+    isSlowLearner = _ -> true;
+    waitReasons = List.of("copying from the leader");
+    runningIds.remove(5);
+    runFor(Duration.ofMinutes(3));
+
+    runningIds.addAll(List.of(10, 12, 13));
+    runFor(Duration.ofMinutes(3));
+    assertThat(placement.partitions())
+        .filteredOn(Placement.Partition::isMoving)
+        .isNotEmpty()
+        .allMatch(partition -> partition.replicas().contains(5));
+
+    isSlowLearner = _ -> false;
+    runFor(Duration.ofMinutes(3));
+    assertThat(placement.listGroups(5)).isEmpty();
+    assertThat(IntStream.of(10, 12, 13).map(this::countPartitions)).doesNotContain(0);
+  }
+
+  @Test
   void saturatedCopysetGivesPartitionsAwayUntilItKeepsUp() {
     startCluster(9);
     busyShare = 0.5;
