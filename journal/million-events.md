@@ -66,6 +66,11 @@ contended machines. A generator took 3 cores.
 
 The run also showed a move for balance starting while 40 rebuilds waited. Repairs now come first in a plan, and no other move starts while one runs.
 
+The second run had `944113ff` and [coalesced writes](#coalesced-writes-and-a-rebuild); [the manual](../docs/performance.md#the-target-size) has its figures. Its first rate had a
+p99 of 92 ms instead of 41 s. **We cannot divide that among the causes:** slow nodes now shed their partitions, nodes took 3.0 cores, and the hosts withheld
+at most 1.2 cores from a node. With a zone down, each commit needs both remaining replicas, so
+no slow one is masked.
+
 ## Coalesced writes, and a rebuild
 
 **Questions for four machines:** how much CPU time do fewer packets save where each passes a tunnel, and at what latency? How long does the rebuild
