@@ -248,9 +248,15 @@ are untried.
 | Which records | Those that succeeded, and are newer than the process | The replayed log too. That would help after a start of all nodes, but an input that is fatal only to a new application version would then end every start |
 | The rest of the leader's path | The built-in application | A second partition in memory, which gives the handler other times, ids and call results |
 
-With it, the restarted node had repeated 56,760 invocations before it led. The longest call-free latency of its first leadership was 586 ms, and
-that window's p99 was 201 ms, against 660 to 1,210 ms in the table's runs. That is **one run, on a busier machine and under the profiler**, whose seconds without a fault
-had 250 ms. It misses 100 ms, so the leadership ramp and the built-in warm-up stay. The warm-up cannot help the first live traffic after a preload.
+In a profiled run, the restarted node repeated 56,760 invocations before it led. These runs of `b3e832e7` alternated on a quiet machine, with the table's workload:
+
+| `handlers.warm-up` | longest call-free latency of the first leadership, ms | p99 of its window, ms | longest during the replay, ms | ready, s | longest at the kill, ms |
+| --- | --- | --- | --- | --- | --- |
+| false | 1,424; 1,885 | 522; 553 | 670; 491 | 11.4; 10.1 | 555; 317 |
+| true | 244; 389; 548 | 111; 205; 207 | 613; 903; 675 | 10.2; 11.6; 14.5 | 402; 465; 335 |
+
+The stall is gone, but the replay may be slower beside the warm-up. All runs miss the limits of 100 ms, 6 s and 300 ms, so the leadership ramp and the built-in
+warm-up stay. The warm-up cannot help the first live traffic after a preload.
 
 ## The order of the replay
 
@@ -258,4 +264,5 @@ had 250 ms. It misses 100 ms, so the leadership ramp and the built-in warm-up st
 and the timers and the input had caught up after 60 s. A new producer had a p99 of 6.0 s. The generator held back 3.2 million events, so all of that is optimistic.
 
 Each node replayed all twelve replicas at once, although clients wait only for the four that it leads. Followers now wait while a leader on their node replays, and makes
-progress. **We have not measured that change by itself.** It cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.
+progress. **That has shown no gain.** One run of `b3e832e7`, on another machine, had its first acknowledgement only after 17.5 s, which we did not trace. Its timers caught up after 47 s, and the
+new producer had 3.0 s, but its generator held back 6.1 million events. The change cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.
