@@ -1,6 +1,7 @@
 package dev.dockslip.testsupport;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** An S3-compatible store on loopback, for tests with the tag {@code program:weed}. */
@@ -26,6 +28,12 @@ public final class SeaweedServer implements AutoCloseable {
       Stream.of("s3", "master", "volume", "filer")
           .flatMap(role -> Stream.of("-" + role + ".port=", "-" + role + ".port.grpc="))
           .toList();
+
+  // Above the nodes' ports, and below the ephemeral range, where an outgoing connection could take
+  // a port before the server binds it.
+  private static final int FIRST_PORT = 17_000;
+  private static final int LAST_PORT = 30_000;
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -97,13 +105,14 @@ public final class SeaweedServer implements AutoCloseable {
   }
 
   private void findFreePorts() throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    while (sockets.size() < PORT_OPTIONS.size()) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-    }
-    for (ServerSocket socket : sockets) {
-      ports.add(socket.getLocalPort());
-      socket.close();
+    for (int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT);
+        ports.size() < PORT_OPTIONS.size();
+        port++) {
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(port);
+      } catch (BindException _) {
+        // The next port replaces one that is in use.
+      }
     }
   }
 
