@@ -108,9 +108,9 @@ public final class SeaweedServer implements AutoCloseable {
     for (int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT);
         ports.size() < PORT_OPTIONS.size();
         port++) {
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(port);
-      } catch (BindException _) {
+      try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        ports.add(socket.getLocalPort());
+      } catch (BindException inUse) {
         // The next port replaces one that is in use.
       }
     }
