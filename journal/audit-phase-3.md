@@ -24,7 +24,8 @@ nodes behind TCP proxies, about 1,200 events/s, and bursts of 20,000 events of u
 | Idle keys expire, except paused ones and those with a timer; a batch with idempotency keys applies once | One case each, across a split and a kill |
 | A restore of Kafka never makes a source skip records | Six variants: an identical last record with a stopped, paused or killed source; a deleted one; a source that has read nothing; a harmless restore |
 
-The directed cases of this table passed. Read, but not run: REST services and OAuth, the final rule for added fields, and expiry under a lagging source.
+The directed cases of this table passed. REST services and OAuth ran only as the freight example uses them, in the Kafka check. The cases for added fields ran on the codec,
+not on nodes. Expiry under a lagging source was only read.
 Not covered: splits for added nodes or hot keys, slow nodes, spans, TLS, S3 and wrong clocks.
 
 ## Finds
@@ -60,11 +61,29 @@ the scenario ran for seven minutes without end, and showed the slow inbox.
 | 306 | `c6e87c59` | 3 splits, 197 erasures, 3 bursts, `limits.dirty-state=4MiB` | 434,004 | passed |
 | 307 | `8c38a491` | automatic splits from 2 to 28 partitions at `cluster.max-partition-size=1MiB`, four nodes, 5 deployments, 6 bursts | 491,681 | passed |
 | 308 | deferred entries, just before they were merged | 2 splits, 1 burst, long gaps between faults | 393,575 | passed; the 5 s deadline applied to 7,185 firings |
+| 309 | `b327a847` | 2 splits, 1 deployment, 79 erasures, 2 bursts | 290,209 | **3 late timers, and 79 inputs that ran after a later timer**; no other violation |
+| 310, 311 | the same, both at once | no fault | | **310: 17 late timers, and 188 such inputs.** 311 passed |
 
 In seed 303, the checker counted a cluster as healthy 22 s after a restart, but at a load average of 170 the nodes needed over 20 s just to listen. The
 timers were not traced one by one. Since then a restart ends when the nodes are ready. With faults this dense, the 5 s deadline applied to few firings, and in seeds 302, 305 and 306 to none.
 
+Seeds 309 to 311 started cold nodes at a load average of about 110. In 310 and 311, inputs waited for up to 13 s without any fault, and in 309 the receipts were similarly behind. The manual allows such a timer to wait for its key's earlier
+input, and another producer's later input to fire it, and the checker models neither. That fits these violations, but they were not traced one by one. Seed 405 repeats the case on quieter cores.
+
 The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 reported missing texts, because the check still assumed that the freight example retries them; it now sends them at most once by default.
+
+### After the last fix, at `a768dba9`
+
+These ran on nine cores.
+
+| seed | faults | besides | invocations | result |
+| --- | --- | --- | --- | --- |
+| 401 | 22 | 8 splits, 4 deployments, 398 erasures, 38 broadcasts, 1 burst, an archive | 759,680 | passed; the 5 s deadline applied to 5,461 firings |
+| 402 | none | 86 erasures | 79,792 | passed |
+| 403 | 29 | four nodes, 4 automatic splits, 10 moves, 2 deployments, 105 erasures, 1 burst, slow fsyncs, small row limits | 455,519 | passed |
+| 405 | none | 108 erasures | 94,426 | passed; the deadline applied to 7,453 firings, and no sample had an input waiting for over 2 s |
+
+The checker found a receipt that was dropped on purpose (seed 406). The Kafka check with splits (seed 404, 70,869 events), the six restores of Kafka, the upgrade from format 3 and the search for erased bytes passed too.
 
 ## Full fault scenarios
 
@@ -74,6 +93,7 @@ The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 repor
 | `interfaces` | the same | **No verdict.** It ended early after its second kill of all nodes, at a load average of 170, and was stopped during the check |
 | `split` | `c6e87c59`, seed 3103, 50,000 events/s | passed; 4.6 million acknowledged inputs, and a longest wait of 605 ms in the first split |
 | `poison`, seed 3102, 5,000 events/s | `fc9cc94f` and `ccd1799f` | **Did not finish** its sixth step, for the slow inbox. The first run's history had no other violation |
+| The same | deferred entries, with the fixed budget | passed all steps; 2.0 million acknowledged inputs |
 
 The tester did not run the other scenarios.
 
@@ -87,5 +107,7 @@ The tester did not run the other scenarios.
 | `KafkaFaultTest` kills the broker at any point again | A wider fault. Only after the sink's documented stop may earlier emits repeat, once each |
 | The simulator's injector no longer takes the opening of a child's replica for the recovery of a disk | Accepted: it had damaged a majority, which is outside the fault model |
 | `FormerReplicaRestoreTest` waits a second before its power loss | Accepted from its description: that establishes the precondition, and no assertion changed |
+| The simulator reports a run that was abandoned after it had returned | Accepted: the checker still requires that it lasted for the timeout |
+| `HttpApiTest` sends a batch again after 429 | Accepted: the manual says to, and the assertions are unchanged. A needless 429 no longer fails it |
 | `SplitTest` declares its manual consumer's partitions | As strict |
 | `poison` awaits a paused key's count before its outcomes | The tester's change, which another model reviewed: the same checks in another order |
