@@ -5,7 +5,7 @@ average was 30 to 170 on 32 cores, so nothing here is a measure of speed. [The e
 
 ## Promises
 
-The history check uses [the earlier method](audit.md#method) and all its checks of inputs, emits, reads, calls, messages and timers. It has three or four
+The [history check](../experiments/history-check/README.md) uses [the earlier method](audit.md#method) and all its checks of inputs, emits, reads, calls, messages and timers. It has three or four
 nodes behind TCP proxies, about 1,200 events/s, and bursts of 20,000 events of up to 1 ms that must drain. Splits and deployments start shortly before a fault.
 
 | promise | check |

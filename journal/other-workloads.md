@@ -39,3 +39,22 @@ Three alternating runs of 20 s, with the nodes on six cores of a busy EPYC (fami
 | Universal compaction | 103, 87, 94 | 15 to 25% in each pair. Not adopted: it may triple the files' size, and neither that nor its latency has been measured at full scale |
 
 With so small a row budget, eight checkpoints hold about a seventh of a partition's rows, and each leveled compaction rewrites all of them.
+
+## Format 4 against the release
+
+These are thousands of events/s at saturation, in three alternating runs of 8 s after 12 s of warm-up. They have 100,000 keys, and two clusters
+ran side by side. `7d377795` precedes the [deferred entries](deferred-entries.md) and the [followers' path](follower-path.md).
+
+| load | `57d229ee` | `7d377795` |
+| --- | --- | --- |
+| One key | 174, 187, 201 | 181, 188, 185 |
+| Single HTTP events | 63, 67, 65 | 69, 69, 68 |
+| A call in every event | 44, 51, 48 | 51, 48, 53 |
+| Kafka | 293, 318, 300 | 298, 322, 362 |
+| A message in every event | 293, 237, 232 | 210, 229, 246 |
+| NDJSON | failed to pin its threads, 264, 281 | **223, 239, 235** |
+
+NDJSON is slower. In a profile, the [checksum of each event's JSON value](position-content.md) took about a tenth of the CPU time outside the JIT compiler.
+We suspect the slower warm-up of default inlining for the rest, and have not separated it.
+
+On `fleet`, `e70d416b` saturated at 256,648 (on a contended host), 351,507 and 353,060 events/s, against 128,685, 227,522 and 259,122 for the release.
