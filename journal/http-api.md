@@ -82,7 +82,14 @@ A stateless gateway has no ordered source, and a trial user who reused a positio
 | Idempotency keys inside the producer protocol | A second deduplication in the hot path, and in splits and restores |
 | **Each line is a single event, 1,024 at a time** | Nothing new is stored, and a line deduplicates against a single request. It costs a frame and a stored key per line; the rate was not measured |
 
-Sending a key's lines one after the other would give a hub one event per commit. Each line names its predecessor instead, which the partition already checks.
+Sending a key's lines one after the other would give a hub one event per commit. Each line first named its predecessor instead, which the partition already checked.
+That was wrong: in `A, D, C`, where another request has stored `D`, a refusal of `A` did not stop `C`.
+
+| fix | |
+| --- | --- |
+| Ask first which lines are stored | Twice the requests, and a concurrent batch can store `D` in between |
+| The leader remembers each batch's last admitted line | Constant cost, but state that needs a bound, and an API of chain ids |
+| **A line names all unanswered earlier lines of its key, up to 64** | Stateless, so it holds across failovers. A key advances by 65 lines per commit instead of 1,024, at up to 64 reads per line. Keys with one line pay nothing |
 
 The first version answered 429 at the first refusal. On a loaded machine, a batch's own 1,024 requests were enough to cause one. Refused lines are now repeated
-for up to 10 s, in passes with a quarter as many in flight.
+in passes with a quarter as many in flight. A limit of 10 s from the start still gave a slow partition a 429, so it now counts from the last stored line.

@@ -149,8 +149,24 @@ public final class DockslipClient implements AutoCloseable {
       String idempotencyKey,
       @Nullable String previousIdempotencyKey,
       Duration maxWait) {
+    return submitEventAfter(
+        submission,
+        idempotencyKey,
+        previousIdempotencyKey == null ? List.of() : List.of(previousIdempotencyKey),
+        maxWait);
+  }
+
+  /**
+   * Like {@link #submitEvent(Submission, String, String, Duration)}, with up to 64 predecessors.
+   * Name every unanswered one if another sender may submit some of them without the earlier ones.
+   */
+  public CompletableFuture<Outcome> submitEventAfter(
+      Submission submission,
+      String idempotencyKey,
+      List<String> previousIdempotencyKeys,
+      Duration maxWait) {
     return IdempotentSubmission.start(
-        router, submission, idempotencyKey, previousIdempotencyKey, maxWait);
+        router, submission, idempotencyKey, previousIdempotencyKeys, maxWait);
   }
 
   /** Returns single requests on a subscription, as an alternative to {@link #subscribe}. */

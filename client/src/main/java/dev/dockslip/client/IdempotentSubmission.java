@@ -5,8 +5,8 @@ import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One event that its partition deduplicates by an idempotency key, without a producer. */
 final class IdempotentSubmission {
@@ -34,13 +34,11 @@ final class IdempotentSubmission {
       Router router,
       Submission submission,
       String idempotencyKey,
-      @Nullable String previousIdempotencyKey,
+      List<String> previousIdempotencyKeys,
       Duration maxWait) {
     router.checkKeyType(submission.keyType());
     Limits.checkKey("idempotency key", idempotencyKey);
-    if (previousIdempotencyKey != null) {
-      Limits.checkKey("previous idempotency key", previousIdempotencyKey);
-    }
+    Limits.checkPreviousIdempotencyKeys(previousIdempotencyKeys);
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, DockslipClient.MAX_WAIT);
     if (submission.position() != Submission.NEXT_POSITION) {
       throw new IllegalArgumentException(
@@ -55,7 +53,7 @@ final class IdempotentSubmission {
             submission.keyType(),
             submission.key(),
             idempotencyKey,
-            previousIdempotencyKey == null ? "" : previousIdempotencyKey,
+            List.copyOf(previousIdempotencyKeys),
             submission.payload(),
             maxWait.toMillis(),
             submission.traceContext(),

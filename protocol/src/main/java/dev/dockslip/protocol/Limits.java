@@ -1,5 +1,7 @@
 package dev.dockslip.protocol;
 
+import java.util.List;
+
 /** The size limits of what users submit and handlers produce. */
 public final class Limits {
   /** A key, a map entry's key, or the name of a timer, call, producer or subscription, in UTF-8. */
@@ -23,7 +25,20 @@ public final class Limits {
   /** The value states of one key. */
   public static final int MAX_VALUE_STATE_COUNT = 24;
 
+  /** The earlier events that a single event names. */
+  public static final int MAX_PREDECESSOR_COUNT = 64;
+
   private Limits() {}
+
+  /** Throws {@link IllegalArgumentException} if there are too many keys, or one is invalid. */
+  public static void checkPreviousIdempotencyKeys(List<String> keys) {
+    if (keys.size() > MAX_PREDECESSOR_COUNT) {
+      throw new IllegalArgumentException(
+          "an event names %d previous idempotency keys; the limit is %d"
+              .formatted(keys.size(), MAX_PREDECESSOR_COUNT));
+    }
+    keys.forEach(key -> checkKey("previous idempotency key", key));
+  }
 
   /**
    * Checks that {@code text} is not empty, is well-formed Unicode and fits {@link #MAX_KEY_BYTES}.

@@ -112,7 +112,7 @@ public final class IdempotencyTable implements InputOutcomes {
       answerDuplicate(waiter, new WaitKey(key.id, producerId), request, new ByteReader(value));
       return null;
     }
-    checkPredecessor(key, request.previousIdempotencyKey());
+    request.previousIdempotencyKeys().forEach(previousKey -> checkPredecessor(key, previousKey));
     inboxQuota.checkNotFull(key);
     initializeFirstDay();
     submitter = waiter;
@@ -289,8 +289,7 @@ public final class IdempotencyTable implements InputOutcomes {
 
   /** The predecessor's row precedes this event in the log, so no failover can reorder the two. */
   private void checkPredecessor(KeyRow key, String previousIdempotencyKey) {
-    if (!previousIdempotencyKey.isEmpty()
-        && findRow(key, PRODUCER_PREFIX + previousIdempotencyKey) == null) {
+    if (findRow(key, PRODUCER_PREFIX + previousIdempotencyKey) == null) {
       throw new RequestException(
           ErrorCode.PREDECESSOR_MISSING,
           "key %s has no event with the previous idempotency key '%s'"

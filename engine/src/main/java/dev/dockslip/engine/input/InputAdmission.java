@@ -250,9 +250,7 @@ public final class InputAdmission {
           () -> {
             context.checkKey(submission.keyType(), submission.key());
             Limits.checkKey("idempotency key", submission.idempotencyKey());
-            if (!submission.previousIdempotencyKey().isEmpty()) {
-              Limits.checkKey("previous idempotency key", submission.previousIdempotencyKey());
-            }
+            Limits.checkPreviousIdempotencyKeys(submission.previousIdempotencyKeys());
             Limits.checkPayload("event", submission.payload());
           });
       row = keys.load(request.keyIds().getFirst());

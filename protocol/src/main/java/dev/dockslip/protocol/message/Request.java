@@ -264,8 +264,8 @@ public sealed interface Request extends Message {
    * 24 hours is not applied again and gets the current outcome, or {@code CONFLICT} if the payload
    * differs. Answered by {@link Response.Submitted}.
    *
-   * @param previousIdempotencyKey unless it is empty, a new event is refused with {@code
-   *     PREDECESSOR_MISSING} if the key has not accepted that one
+   * @param previousIdempotencyKeys a new event is refused with {@code PREDECESSOR_MISSING} unless
+   *     the key has accepted all of these
    * @param maxWaitMillis how long the answer may wait for an accepted event to be processed
    * @param submitNanos see {@link Input#submitNanos}
    */
@@ -274,7 +274,7 @@ public sealed interface Request extends Message {
       String keyType,
       String key,
       String idempotencyKey,
-      String previousIdempotencyKey,
+      List<String> previousIdempotencyKeys,
       byte[] payload,
       long maxWaitMillis,
       @Nullable TraceContext traceContext,
@@ -287,7 +287,7 @@ public sealed interface Request extends Message {
           keyType,
           key,
           idempotencyKey,
-          previousIdempotencyKey,
+          previousIdempotencyKeys,
           payload,
           maxWaitMillis,
           traceContext,
@@ -302,7 +302,7 @@ public sealed interface Request extends Message {
         String idempotencyKey,
         byte[] payload,
         long maxWaitMillis) {
-      this(partition, keyType, key, idempotencyKey, "", payload, maxWaitMillis, null, 0);
+      this(partition, keyType, key, idempotencyKey, List.of(), payload, maxWaitMillis, null, 0);
     }
   }
 

@@ -74,7 +74,8 @@ final class RequestFormats {
               (request, writer) -> {
                 writeKey(request, writer)
                     .writeString(request.idempotencyKey())
-                    .writeString(request.previousIdempotencyKey())
+                    .writeList(
+                        request.previousIdempotencyKeys(), (key, output) -> output.writeString(key))
                     .writeBytes(request.payload())
                     .writeVarint(request.maxWaitMillis());
                 TraceContext.writeNullable(request.traceContext(), writer);
@@ -86,7 +87,7 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readString(),
                       reader.readString(),
-                      reader.readString(),
+                      reader.readList(ByteReader::readString),
                       reader.readBytes(),
                       reader.readVarint(),
                       TraceContext.readNullable(reader),

@@ -540,12 +540,7 @@ class HttpApiTest {
     selectNode().submitScript("keyed-1", "0", RECORD.with("0")).expectStatus(200);
     selectNode().submitBatch("", lines[1], lines[1], lines[0], lines[2]).expectStatus(200);
 
-    // The manual asks for a repetition if a partition stays overloaded, as on a slow machine.
-    ApiClient.Answer answer = selectNode().submitBatch("", lines);
-    while (answer.status() == 429) {
-      answer = selectNode().submitBatch("", lines);
-    }
-    JsonNode result = answer.expectStatus(200);
+    JsonNode result = selectNode().submitBatch("", lines).expectStatus(200);
 
     assertThat(result.get("results")).hasSize(lines.length);
     assertThat(result.at("/results/1").toString())

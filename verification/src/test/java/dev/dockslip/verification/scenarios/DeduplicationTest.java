@@ -15,6 +15,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -172,7 +173,8 @@ class DeduplicationTest extends SimulatedScenario {
   void eventFollowsAnAcceptedPredecessorOfItsKeyAcrossFailover() {
     startCluster();
     Request second =
-        new Request.SubmitEvent(0, "item", "key", "2", "1", "second".getBytes(UTF_8), 0, null, 0);
+        new Request.SubmitEvent(
+            0, "item", "key", "2", List.of("1"), "second".getBytes(UTF_8), 0, null, 0);
     connectToLeader()
         .exchangeRequest(
             new Request.SubmitEvent(0, "item", "other", "1", new byte[1], 0),
@@ -186,6 +188,29 @@ class DeduplicationTest extends SimulatedScenario {
     awaitResult(client.getAdmin().retryKey("item", "key"));
 
     assertEmits("key", "first", "second");
+  }
+
+  @Test
+  void eventNeedsEveryPredecessorThatItNames() {
+    startCluster();
+    submitOnce("2", "stored");
+    Request last = createEventAfter(List.of("1", "2"));
+    connectToLeader().assertRefused(last, ErrorCode.PREDECESSOR_MISSING, "idempotency key '1'");
+    connectToLeader()
+        .assertRefused(
+            createEventAfter(Collections.nCopies(65, "2")),
+            ErrorCode.INVALID_REQUEST,
+            "the limit is 64");
+
+    submitOnce("1", "first");
+    connectToLeader().exchangeRequest(last, Response.Submitted.class);
+
+    assertEmits("key", "stored", "first", "last");
+  }
+
+  private static Request createEventAfter(List<String> previousKeys) {
+    return new Request.SubmitEvent(
+        0, "item", "key", "3", previousKeys, "last".getBytes(UTF_8), 0, null, 0);
   }
 
   @Test

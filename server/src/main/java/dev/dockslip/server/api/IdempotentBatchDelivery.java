@@ -1,0 +1,257 @@
+package dev.dockslip.server.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Outcome;
+import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.transport.EventLoop;
+import dev.dockslip.server.http.ApiResponse;
+import dev.dockslip.server.http.MemoryReservation;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import dev.dockslip.server.ndjson.EventLineParser.Line;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits the validated lines of a batch as single events, and repeats refused ones in further
+ * passes. Used on the HTTP loop only.
+ *
+ * <p>Each event names all earlier lines of its key that are not known to be stored. The previous
+ * line alone would not do: another request may have stored it without the lines before it.
+ */
+final class IdempotentBatchDelivery {
+  /** How long lines wait for their processing, and how long refusals may last without progress. */
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_IN_FLIGHT_COUNT = 1024;
+  private static final int MIN_IN_FLIGHT_COUNT = 16;
+  private static final int MAX_LISTED_CONFLICT_COUNT = 1000;
+
+  /** See {@link DockslipClient#submitEventAfter}. */
+  interface Submitter {
+    CompletableFuture<Outcome> submitEvent(
+        Submission event, String idempotencyKey, List<String> previousKeys, Duration maxWait);
+  }
+
+  private final Submitter submitter;
+  private final EventLoop loop;
+  private final boolean awaitsProcessing;
+  private final BatchResults results;
+  private final long startNanos;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  /** The lines whose idempotency keys are stored, including the conflicting ones. */
+  private final BitSet storedLineNumbers = new BitSet();
+
+  private final BitSet conflictingLineNumbers = new BitSet();
+  private final SequencedSet<KeyQueue> readyQueues = new LinkedHashSet<>();
+  private final SequencedSet<KeyQueue> refusedQueues = new LinkedHashSet<>();
+  private int maxInFlightCount = MAX_IN_FLIGHT_COUNT;
+  private int inFlightCount;
+  private long lastProgressNanos;
+  private OptionalLong firstTimeoutNanos = OptionalLong.empty();
+  private boolean hasRecurringTimeouts;
+  private @Nullable Problem firstRefusal;
+  private boolean mayBeApplied;
+
+  IdempotentBatchDelivery(
+      Submitter submitter,
+      EventLoop loop,
+      List<Line> lines,
+      boolean awaitsProcessing,
+      MemoryReservation memory) {
+    this.submitter = submitter;
+    this.loop = loop;
+    this.awaitsProcessing = awaitsProcessing;
+    results = new BatchResults(lines, awaitsProcessing, memory);
+    startNanos = loop.getNanoTime();
+    lastProgressNanos = startNanos;
+    Map<List<String>, KeyQueue> queuesByKey = new HashMap<>();
+    for (Line line : lines) {
+      Submission event = line.submission();
+      KeyQueue queue =
+          queuesByKey.computeIfAbsent(List.of(event.keyType(), event.key()), _ -> new KeyQueue());
+      queue.lines.add(line);
+      readyQueues.add(queue);
+    }
+  }
+
+  CompletableFuture<ApiResponse> start() {
+    submitLines();
+    return completion.thenApply(_ -> createResponse());
+  }
+
+  private void submitLines() {
+    long nowNanos = loop.getNanoTime();
+    boolean hasFailed =
+        firstRefusal != null
+            && (hasRecurringTimeouts || nowNanos - lastProgressNanos >= TIMEOUT_NANOS);
+    Duration maxWait =
+        Duration.ofNanos(awaitsProcessing ? Math.max(0, startNanos + TIMEOUT_NANOS - nowNanos) : 0);
+    while (!hasFailed && inFlightCount < maxInFlightCount && !readyQueues.isEmpty()) {
+      KeyQueue queue = readyQueues.getFirst();
+      if (queue.advanceToSendableLine()) {
+        submitNextLine(queue, maxWait);
+      } else {
+        readyQueues.removeFirst();
+      }
+    }
+    if (inFlightCount > 0) {
+      return;
+    }
+    if (hasFailed || refusedQueues.isEmpty()) {
+      completion.complete(null);
+      return;
+    }
+    // The batch's own lines may have overloaded a partition.
+    maxInFlightCount = Math.max(MIN_IN_FLIGHT_COUNT, maxInFlightCount / 4);
+    loop.schedule(RETRY_DELAY_NANOS, this::startNextPass);
+  }
+
+  private void startNextPass() {
+    refusedQueues.forEach(queue -> queue.nextIndex = queue.firstUnstoredIndex);
+    readyQueues.addAll(refusedQueues);
+    refusedQueues.clear();
+    firstRefusal = null;
+    submitLines();
+  }
+
+  private void submitNextLine(KeyQueue queue, Duration maxWait) {
+    List<String> previousKeys = queue.listUnstoredPredecessors();
+    Line line = queue.lines.get(queue.nextIndex++);
+    CompletableFuture<Outcome> outcome;
+    try {
+      outcome =
+          submitter.submitEvent(
+              line.submission(), requireNonNull(line.idempotencyKey()), previousKeys, maxWait);
+    } catch (RuntimeException refusal) {
+      outcome = CompletableFuture.failedFuture(refusal);
+    }
+    inFlightCount++;
+    var _ =
+        outcome.whenCompleteAsync(
+            (result, failure) -> {
+              inFlightCount--;
+              if (failure == null) {
+                addOutcome(line, result);
+              } else {
+                addRefusal(line, Problem.fromFailure(failure));
+              }
+              if (!storedLineNumbers.get(line.number())) {
+                refusedQueues.add(queue);
+                readyQueues.remove(queue);
+              } else if (!refusedQueues.contains(queue)) {
+                readyQueues.add(queue);
+              }
+              submitLines();
+            },
+            loop);
+  }
+
+  private void addOutcome(Line line, Outcome outcome) {
+    switch (outcome.status()) {
+      case NOT_APPLIED -> addTimeout(line, ProblemType.UNAVAILABLE, outcome);
+      case UNKNOWN -> addTimeout(line, ProblemType.TIMEOUT, outcome);
+      default -> {
+        mayBeApplied = true;
+        markStored(line);
+        results.addNewOutcome(line, outcome);
+      }
+    }
+  }
+
+  private void markStored(Line line) {
+    storedLineNumbers.set(line.number());
+    lastProgressNanos = loop.getNanoTime();
+  }
+
+  /** The progress of other partitions must not prolong the wait for an unavailable one. */
+  private void addTimeout(Line line, ProblemType type, Outcome outcome) {
+    long nowNanos = loop.getNanoTime();
+    firstTimeoutNanos = OptionalLong.of(firstTimeoutNanos.orElse(nowNanos));
+    hasRecurringTimeouts = nowNanos - firstTimeoutNanos.getAsLong() >= TIMEOUT_NANOS;
+    addRefusal(line, new Problem(type, requireNonNull(outcome.error())));
+  }
+
+  /** A missing predecessor follows from another line's refusal, or from a failover between them. */
+  private void addRefusal(Line line, Problem problem) {
+    mayBeApplied |= problem.getOutcome() != Outcome.Status.NOT_APPLIED;
+    if (problem.getType() == ProblemType.CONFLICT) {
+      conflictingLineNumbers.set(line.number());
+      markStored(line);
+      return;
+    }
+    if (firstRefusal == null) {
+      ProblemType type =
+          problem.getType() == ProblemType.PREDECESSOR_MISSING
+              ? ProblemType.UNAVAILABLE
+              : problem.getType();
+      firstRefusal = new Problem(type, "line " + line.number() + ": " + problem.getMessage());
+    }
+  }
+
+  private ApiResponse createResponse() {
+    Problem problem = firstRefusal;
+    if (problem == null && conflictingLineNumbers.isEmpty()) {
+      return results.createResponseWithoutPositions();
+    }
+    if (problem == null) {
+      problem =
+          new Problem(
+                  ProblemType.IDEMPOTENCY_KEY_REUSED,
+                  "the idempotency keys of %d lines were used for other events; all other lines are durable"
+                      .formatted(conflictingLineNumbers.cardinality()))
+              .addMember("line", conflictingLineNumbers.nextSetBit(0))
+              .addMember(
+                  "conflicting_lines",
+                  conflictingLineNumbers.stream().limit(MAX_LISTED_CONFLICT_COUNT).toArray());
+    } else if (mayBeApplied && problem.getType() == ProblemType.UNAVAILABLE) {
+      // Status 503 promises that nothing was applied.
+      problem = new Problem(ProblemType.TIMEOUT, requireNonNull(problem.getMessage()));
+    }
+    throw mayBeApplied ? problem.addMember("outcome", Outcome.Status.UNKNOWN) : problem;
+  }
+
+  /** The lines of one key. */
+  private final class KeyQueue {
+    private final List<Line> lines = new ArrayList<>(1);
+    private int firstUnstoredIndex;
+    private int nextIndex;
+
+    /** Skips stored lines, and returns whether the line at {@code nextIndex} can be sent now. */
+    boolean advanceToSendableLine() {
+      firstUnstoredIndex = skipStoredLines(firstUnstoredIndex);
+      nextIndex = skipStoredLines(nextIndex);
+      return nextIndex < lines.size()
+          && nextIndex - firstUnstoredIndex <= Limits.MAX_PREDECESSOR_COUNT;
+    }
+
+    List<String> listUnstoredPredecessors() {
+      return lines.subList(firstUnstoredIndex, nextIndex).stream()
+          .filter(line -> !storedLineNumbers.get(line.number()))
+          .map(line -> requireNonNull(line.idempotencyKey()))
+          .toList();
+    }
+
+    private int skipStoredLines(int startIndex) {
+      int index = startIndex;
+      while (index < lines.size() && storedLineNumbers.get(lines.get(index).number())) {
+        index++;
+      }
+      return index;
+    }
+  }
+}
