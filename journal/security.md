@@ -52,6 +52,24 @@ in clear on every node; it presents the node's certificate instead, after it has
   logged, and journaled when a call expires. Both now name only the exception's class, and
   `ServiceCredentialsTest` searches the log and the data directory.
 
+## Reloading
+
+A user trial needed a rolling restart to revoke a token. The triggers were compared by argument:
+
+| option | verdict |
+| --- | --- |
+| SIGHUP, or a command | Kubernetes replaces a mounted secret without a signal, and a command needs a valid certificate to arrive |
+| `WatchService` | Misses network file systems, and needs a rule for each way of replacing a link |
+| Tokens in the control group | One command for all nodes, but a change of stored data, and no revocation without a majority |
+| **Read and validate the files every second** | Chosen. No state beyond the last result, and a certificate that becomes valid later is picked up |
+
+A file that is written in place can be read truncated and still parse, which would revoke its last tokens for a second. So a result
+counts once two reads have had it. That also hides the moment between a new key and its certificate.
+
+Checking tokens per request was not enough: a preview stream needs no further request. The client port therefore rechecks its
+connections at each change, and an HTTP stream before each event. Connections are not closed when an authority is removed. That
+would need each connection's chain, and only matters after a leak, where a restart does it.
+
 ## Overrides
 
 The prefix is `DOCKSLIP_SETTING_` because an unknown variable must be an error, and Kubernetes defines

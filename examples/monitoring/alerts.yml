@@ -119,3 +119,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The backup of partition {{ $labels.partition }} is {{ $value }} s behind"
+
+      - alert: DockslipCertificateExpiring
+        expr: (dockslip_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: DockslipSecurityReloadFailed
+        expr: dockslip_security_reload_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has invalid files, and could not restart; its log names the cause"

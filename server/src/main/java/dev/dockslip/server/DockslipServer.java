@@ -192,6 +192,7 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(metrics);
     ListenAddresses addresses = configuration.listenAddresses();
     NodeSecurity security = NodeSecurity.load(configuration);
+    metrics.addSecurity(security::getCertificateExpiryTime, security::hasReloadFailed);
     HttpApi httpApi =
         new HttpApi(
             configuration.nodeId(),
@@ -238,8 +239,9 @@ public final class DockslipServer implements AutoCloseable {
             .createClientNetwork(eventLoop)
             .listenForClients(
                 addresses.client(),
-                security.authorizeClients(callOnEventLoop(node::getClientListener)),
+                security.authorizeClients(callOnEventLoop(node::getClientListener), eventLoop),
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
+    security.startReloading(startThreadPool("security", 1), eventLoop);
     closeActions.push(() -> handOverLeadership(node));
     eventLoop.execute(() -> readiness.startSampling(node));
     new IdleCpuSampler(Path.of("/proc"))

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +38,21 @@ public final class NettyNetwork implements Network {
   private static final int MAX_ACCEPTED_CONNECTION_COUNT = 16_384;
 
   private final NettyEventLoop eventLoop;
-  private final @Nullable TlsContexts tls;
+  private final Supplier<@Nullable TlsContexts> tls;
   private final Map<String, HostConnector> connectors = new HashMap<>();
 
   /** Creates a network without TLS. */
   public NettyNetwork(NettyEventLoop eventLoop) {
-    this(eventLoop, null);
+    this(eventLoop, () -> null);
   }
 
-  /** Creates a network all of whose connections use {@code tls}, unless that is null. */
-  public NettyNetwork(NettyEventLoop eventLoop, @Nullable TlsContexts tls) {
+  /** Creates a network all of whose connections use {@code tls}. */
+  public NettyNetwork(NettyEventLoop eventLoop, TlsContexts tls) {
+    this(eventLoop, () -> tls);
+  }
+
+  /** Creates a network that asks {@code tls} for each new connection's contexts; null is no TLS. */
+  public NettyNetwork(NettyEventLoop eventLoop, Supplier<@Nullable TlsContexts> tls) {
     this.eventLoop = eventLoop;
     this.tls = tls;
   }
@@ -170,8 +176,9 @@ public final class NettyNetwork implements Network {
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (tls != null) {
-          tlsStarter.accept(tls, channel);
+        TlsContexts contexts = tls.get();
+        if (contexts != null) {
+          tlsStarter.accept(contexts, channel);
         }
         attachment.accept(channel);
       }

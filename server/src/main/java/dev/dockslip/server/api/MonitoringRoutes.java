@@ -30,7 +30,7 @@ final class MonitoringRoutes {
         CompletableFuture.completedFuture(
             ApiResponse.ofBytes(Json.MEDIA_TYPE, Resources.readBytes("api/openapi.json")));
     return List.of(
-        Route.get("/metrics", Role.CONSUME).handleRequest(_ -> scrapeMetrics()),
+        Route.get("/metrics", Role.METRICS).handleRequest(_ -> scrapeMetrics()),
         Route.get("/openapi.json", Role.PUBLIC).handleRequest(_ -> document));
   }
 

@@ -202,7 +202,7 @@ final class SetupCommands {
     @Option(
         names = "--roles",
         required = true,
-        description = "A list of produce, consume and admin.")
+        description = "A list of produce, consume, metrics and admin.")
     String roles = "";
 
     @Override

@@ -48,7 +48,7 @@ final class ConfigurationParser {
     this.baseDirectory = baseDirectory.toAbsolutePath();
   }
 
-  ServerConfiguration parseConfiguration() {
+  ServerConfiguration parseConfiguration(@Nullable ConfigurationSource source) {
     var _ = reader.readOptional("format-version", createIntegerParser(1, FORMAT_VERSION));
     int nodeId = reader.readRequired("node.id", createIntegerParser(1, MAX_NODE_ID));
     ClusterSettings clusterSettings = parseClusterSettings();
@@ -89,7 +89,8 @@ final class ConfigurationParser {
             TracingSettings.parseSettings(reader),
             reader.readBytes("limits.min-free-disk", 0, DEFAULT_MIN_FREE_DISK_BYTES),
             parseWorkerThreadCount(),
-            reader.readOptional("handlers.warm-up", SettingsReader::parseBoolean).orElse(true));
+            reader.readOptional("handlers.warm-up", SettingsReader::parseBoolean).orElse(true),
+            source);
     reader.checkAllRead();
     return configuration;
   }

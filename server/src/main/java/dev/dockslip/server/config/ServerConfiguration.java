@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param minFreeDiskBytes the free space below which external input is refused
  * @param workerThreadCount the threads that run partitions and their handlers
  * @param warmsUpHandlers whether the node repeats other nodes' invocations until it leads
+ * @param source null if the settings come from no file
  */
 public record ServerConfiguration(
     int nodeId,
@@ -42,7 +43,8 @@ public record ServerConfiguration(
     @Nullable TracingSettings tracing,
     long minFreeDiskBytes,
     int workerThreadCount,
-    boolean warmsUpHandlers) {
+    boolean warmsUpHandlers,
+    @Nullable ConfigurationSource source) {
 
   public ServerConfiguration {
     if (security == null) {
@@ -75,7 +77,7 @@ public record ServerConfiguration(
           new ConfigurationParser(
                   new SettingsReader(settings, environment),
                   requireNonNull(absoluteFile.getParent()))
-              .parseConfiguration();
+              .parseConfiguration(new ConfigurationSource(absoluteFile, environment));
       if (absoluteFile.startsWith(configuration.dataDirectory())) {
         throw new ConfigurationException(
             "setting node.data-directory = %s: the directory contains this file, so the node could not restart after losing its disk"
@@ -94,7 +96,7 @@ public record ServerConfiguration(
    */
   public static ServerConfiguration parse(Map<String, String> settings, Path baseDirectory) {
     return new ConfigurationParser(new SettingsReader(settings), baseDirectory)
-        .parseConfiguration();
+        .parseConfiguration(/* source= */ null);
   }
 
   /** Returns the addresses at which others reach this node. */

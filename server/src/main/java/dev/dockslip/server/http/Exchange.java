@@ -39,6 +39,7 @@ final class Exchange {
   private final BooleanSupplier isConnected;
   private final Runnable responseListener;
   private Concurrency concurrency = new Concurrency.Exclusive();
+  private Runnable authorization = () -> {};
   private boolean keepAlive;
   private boolean isHead;
   private boolean isCommand;
@@ -76,6 +77,7 @@ final class Exchange {
     keepAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
     try {
       RouteTable.Match match = routes.matchRequest(head);
+      authorization = match.authorization();
       isCommand = match.route().isCommand();
       maxBodyBytes = match.route().maxBodyBytes();
       checkBodySize(HttpUtil.getContentLength(head, 0L));
@@ -199,6 +201,16 @@ final class Exchange {
   /** To be called once the response is passed to the channel or dropped. */
   void releaseMemory() {
     memory.releaseBytes();
+  }
+
+  /** Returns false once the request's token has lost the route's role. */
+  boolean isAuthorized() {
+    try {
+      authorization.run();
+      return true;
+    } catch (Problem _) {
+      return false;
+    }
   }
 
   boolean isHead() {

@@ -215,12 +215,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     var _ = channel.writeAndFlush(response);
     if (!exchange.isHead()) {
-      stopEventStream = stream.source().apply(this::writeEvent);
+      stopEventStream = stream.source().apply(value -> writeEvent(value, exchange));
     }
   }
 
-  private void writeEvent(Object value) {
-    if (channel.isWritable()) {
+  private void writeEvent(Object value, Exchange exchange) {
+    if (!exchange.isAuthorized()) {
+      var _ = channel.close();
+    } else if (channel.isWritable()) {
       String data = new String(Json.encode(value), UTF_8);
       writeEventText("data: " + data + "\n\n");
     }

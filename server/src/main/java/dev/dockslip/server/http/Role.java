@@ -8,6 +8,8 @@ public enum Role {
   PRODUCE,
   /** Reads state, journals, outputs, status and metrics. */
   CONSUME,
+  /** Reads only metrics. */
+  METRICS,
   /** Runs operator commands. */
   ADMIN
 }

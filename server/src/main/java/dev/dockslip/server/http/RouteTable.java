@@ -19,8 +19,13 @@ import java.util.Objects;
 
 /** Finds the route of a request, and checks the request's head against it. */
 final class RouteTable {
-  /** A request that may proceed. */
-  record Match(Route route, ApiRequest request) {}
+  /**
+   * A request that may proceed.
+   *
+   * @param authorization repeats the request's authorization, and throws {@link Problem} if it
+   *     fails
+   */
+  record Match(Route route, ApiRequest request, Runnable authorization) {}
 
   private record Template(Route route, List<String> segments) {}
 
@@ -38,7 +43,8 @@ final class RouteTable {
     List<String> segments = splitPath(uri.rawPath());
     Template template = findTemplate(head.method(), uri.rawPath(), segments);
     Route route = template.route();
-    authorizer.authorizeRequest(head.headers(), route.role());
+    Runnable authorization = () -> authorizer.authorizeRequest(head.headers(), route.role());
+    authorization.run();
     Map<String, String> parameters = decodeQuery(route, uri.rawQuery());
     for (int index = 0; index < segments.size(); index++) {
       String segment = template.segments().get(index);
@@ -49,7 +55,9 @@ final class RouteTable {
       }
     }
     return new Match(
-        route, new ApiRequest(parameters, head.headers(), checkMediaType(route, head)));
+        route,
+        new ApiRequest(parameters, head.headers(), checkMediaType(route, head)),
+        authorization);
   }
 
   private Template findTemplate(HttpMethod method, String path, List<String> segments) {

@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +110,20 @@ public final class NodeMetrics implements AutoCloseable {
         "The setting erasure.deadline, or 0",
         Tags.empty(),
         deadline::toSeconds);
+  }
+
+  public void addSecurity(
+      Supplier<Instant> certificateExpiryTime, BooleanSupplier hasReloadFailed) {
+    addGauge(
+        "certificate.expiry.timestamp.seconds",
+        "When the node's certificate expires, in Unix time, or 0",
+        Tags.empty(),
+        () -> certificateExpiryTime.get().getEpochSecond());
+    addGauge(
+        "security.reload.failed",
+        "1 while the node keeps earlier tokens or certificates, because its files are invalid",
+        Tags.empty(),
+        () -> toNumber(hasReloadFailed.getAsBoolean()));
   }
 
   public void recordLogSync(long nanos) {

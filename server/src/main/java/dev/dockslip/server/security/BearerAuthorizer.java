@@ -6,14 +6,15 @@ import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.function.Supplier;
 
 /** Authorizes an HTTP request by its {@code Authorization: Bearer} header (RFC 6750). */
 final class BearerAuthorizer implements Authorizer {
   private static final String SCHEME = "Bearer ";
 
-  private final TokenTable tokens;
+  private final Supplier<TokenTable> tokens;
 
-  BearerAuthorizer(TokenTable tokens) {
+  BearerAuthorizer(Supplier<TokenTable> tokens) {
     this.tokens = tokens;
   }
 
@@ -26,7 +27,7 @@ final class BearerAuthorizer implements Authorizer {
     if (!header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
       throw createChallenge("expected the header 'Authorization: Bearer TOKEN'");
     }
-    TokenTable.Entry token = tokens.findEntry(header.substring(SCHEME.length()).strip());
+    TokenTable.Entry token = tokens.get().findEntry(header.substring(SCHEME.length()).strip());
     if (token == null) {
       throw createChallenge("the token is unknown");
     }

@@ -14,6 +14,7 @@ import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.server.http.Role;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +76,11 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.SplitPartition.class, Role.ADMIN),
           entry(Request.ChangeMemberState.class, Role.ADMIN));
 
-  private final TokenTable tokens;
+  private final Supplier<TokenTable> tokens;
   private final ConnectionListener node;
   private final Map<Connection, TokenTable.Entry> tokensByConnection = new HashMap<>();
 
-  ClientAuthorizer(TokenTable tokens, ConnectionListener node) {
+  ClientAuthorizer(Supplier<TokenTable> tokens, ConnectionListener node) {
     this.tokens = tokens;
     this.node = node;
   }
@@ -109,10 +110,31 @@ final class ClientAuthorizer implements ConnectionListener {
     node.onClose(connection);
   }
 
+  /**
+   * Closes the connections whose token was removed or has other roles. That also ends what they
+   * watch.
+   */
+  void recheckConnections() {
+    TokenTable table = tokens.get();
+    Map.copyOf(tokensByConnection)
+        .forEach(
+            (connection, token) -> {
+              TokenTable.Entry current = table.findEntryByHash(token.sha256());
+              if (current == null) {
+                closeWithFailure(
+                    connection,
+                    ErrorCode.UNAUTHENTICATED,
+                    "token '" + token.name() + "' was revoked");
+              } else if (!current.roles().equals(token.roles())) {
+                connection.close();
+              }
+            });
+  }
+
   private void authenticateConnection(Connection connection, byte[] frame) {
     TokenTable.Entry token;
     try {
-      token = tokens.findEntry(TokenFrame.decode(frame));
+      token = tokens.get().findEntry(TokenFrame.decode(frame));
     } catch (MalformedDataException _) {
       closeWithFailure(connection, ErrorCode.UNAUTHENTICATED, "the first frame holds no token");
       return;

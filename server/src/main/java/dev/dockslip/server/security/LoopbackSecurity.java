@@ -5,6 +5,8 @@ import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.server.http.Authorizer;
 import dev.dockslip.server.http.LoopbackAuthorizer;
+import java.time.Instant;
+import java.util.concurrent.Executor;
 
 /** Trusts every program of this machine. */
 public final class LoopbackSecurity implements NodeSecurity {
@@ -24,12 +26,25 @@ public final class LoopbackSecurity implements NodeSecurity {
   }
 
   @Override
-  public ConnectionListener authorizeClients(ConnectionListener node) {
+  public ConnectionListener authorizeClients(ConnectionListener node, NettyEventLoop eventLoop) {
     return node;
   }
 
   @Override
   public Authorizer createHttpAuthorizer() {
     return new LoopbackAuthorizer();
+  }
+
+  @Override
+  public void startReloading(Executor executor, NettyEventLoop eventLoop) {}
+
+  @Override
+  public Instant getCertificateExpiryTime() {
+    return Instant.EPOCH;
+  }
+
+  @Override
+  public boolean hasReloadFailed() {
+    return false;
   }
 }

@@ -1,5 +1,7 @@
 package dev.dockslip.server.security;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.client.netty.TlsContexts;
@@ -7,24 +9,13 @@ import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.http.Authorizer;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
-import java.security.GeneralSecurityException;
-import java.security.PrivateKey;
-import java.security.cert.CertPathValidator;
-import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXParameters;
-import java.security.cert.TrustAnchor;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Collectors;
-import javax.net.ssl.SSLException;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,121 +23,106 @@ import org.slf4j.LoggerFactory;
 final class TlsSecurity implements NodeSecurity {
   private static final Logger LOGGER = LoggerFactory.getLogger(TlsSecurity.class);
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(60);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private final SecuritySettings settings;
-  private final NodeIdentity identity;
-  private final List<X509Certificate> authorities;
-  private final List<X509Certificate> chain;
-  private final PrivateKey key;
+  /** These reload separately, so that an invalid certificate does not delay a revocation. */
+  private final ReloadableValue<SecuritySettings> settings;
+
+  private final ReloadableValue<NodeCertificates> certificates;
+  private final List<Runnable> tokenListeners = new CopyOnWriteArrayList<>();
+  private volatile TokenTable tokens;
+  private volatile Map<ClientAuth, TlsContexts> contexts = Map.of();
 
   /**
-   * Reads the files of {@code settings}.
+   * Reads the files of {@code initialSettings}.
    *
    * @throws ConfigurationException if they do not make a valid certificate of {@code identity}
    */
-  TlsSecurity(SecuritySettings settings, NodeIdentity identity) {
-    this.settings = settings;
-    this.identity = identity;
-    authorities =
-        useFile(
-            "security.ca-certificate", settings.caCertificateFile(), TlsContexts::readCertificates);
-    chain = useFile("security.certificate", settings.certificateFile(), this::readValidChain);
-    key = useFile("security.key", settings.keyFile(), this::readKey);
+  TlsSecurity(
+      SecuritySettings initialSettings,
+      Supplier<SecuritySettings> settingsReader,
+      NodeIdentity identity) {
+    tokens = initialSettings.tokens();
+    settings = new ReloadableValue<>("tokens", initialSettings, settingsReader, this::applyTokens);
+    certificates =
+        new ReloadableValue<>(
+            "certificates",
+            NodeCertificates.readFiles(initialSettings, identity),
+            () -> NodeCertificates.readFiles(settings.getValue(), identity),
+            this::applyCertificates);
+    applyCertificates(certificates.getValue());
   }
 
   @Override
-  public NettyNetwork createPeerNetwork(NettyEventLoop eventLoop) throws SSLException {
+  public NettyNetwork createPeerNetwork(NettyEventLoop eventLoop) {
     return createNetwork(eventLoop, ClientAuth.REQUIRE);
   }
 
   @Override
-  public NettyNetwork createClientNetwork(NettyEventLoop eventLoop) throws SSLException {
+  public NettyNetwork createClientNetwork(NettyEventLoop eventLoop) {
     return createNetwork(eventLoop, ClientAuth.OPTIONAL);
   }
 
   @Override
-  public NettyNetwork createHttpNetwork(NettyEventLoop eventLoop) throws SSLException {
+  public NettyNetwork createHttpNetwork(NettyEventLoop eventLoop) {
     return createNetwork(eventLoop, ClientAuth.NONE);
   }
 
   @Override
-  public ConnectionListener authorizeClients(ConnectionListener node) {
-    return new ClientAuthorizer(settings.tokens(), node);
+  public ConnectionListener authorizeClients(ConnectionListener node, NettyEventLoop eventLoop) {
+    ClientAuthorizer authorizer = new ClientAuthorizer(() -> tokens, node);
+    tokenListeners.add(() -> eventLoop.execute(authorizer::recheckConnections));
+    return authorizer;
   }
 
   @Override
   public Authorizer createHttpAuthorizer() {
-    return new BearerAuthorizer(settings.tokens());
+    return new BearerAuthorizer(() -> tokens);
   }
 
-  private NettyNetwork createNetwork(NettyEventLoop eventLoop, ClientAuth clientAuth)
-      throws SSLException {
-    SslContext connectContext =
-        TlsContexts.createConnectBuilder(authorities).keyManager(key, chain).build();
-    SslContext acceptContext =
-        SslContextBuilder.forServer(key, chain)
-            .protocols(TlsContexts.PROTOCOL)
-            .trustManager(authorities)
-            .clientAuth(clientAuth)
-            .build();
-    return new NettyNetwork(
-        eventLoop, new TlsContexts(connectContext, acceptContext, this::readPeerId));
+  @Override
+  public void startReloading(Executor executor, NettyEventLoop eventLoop) {
+    eventLoop.execute(() -> schedulePoll(executor, eventLoop));
   }
 
-  /** Clusters may share an authority, so its signature alone does not make a peer. */
-  private int readPeerId(X509Certificate certificate) {
-    NodeIdentity peer = NodeIdentity.fromCertificate(certificate);
-    if (!peer.clusterId().equals(identity.clusterId())) {
-      throw new IllegalArgumentException(
-          "the certificate is that of %s; expected cluster %s"
-              .formatted(peer, identity.clusterId()));
+  @Override
+  public Instant getCertificateExpiryTime() {
+    return certificates.getValue().getExpiryTime();
+  }
+
+  @Override
+  public boolean hasReloadFailed() {
+    return settings.getFailure() != null || certificates.getFailure() != null;
+  }
+
+  /** Polls, because a watch misses network file systems and the replacement of a parent's link. */
+  private void schedulePoll(Executor executor, NettyEventLoop eventLoop) {
+    eventLoop.schedule(
+        POLL_INTERVAL.toNanos(),
+        () ->
+            executor.execute(
+                () -> {
+                  settings.pollFiles();
+                  certificates.pollFiles();
+                  eventLoop.execute(() -> schedulePoll(executor, eventLoop));
+                }));
+  }
+
+  private void applyTokens(SecuritySettings newSettings) {
+    tokens = newSettings.tokens();
+    tokenListeners.forEach(Runnable::run);
+  }
+
+  private void applyCertificates(NodeCertificates newCertificates) {
+    contexts = newCertificates.createContexts();
+    Instant expiryTime = newCertificates.getExpiryTime();
+    if (expiryTime.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
+      LOGGER.warn(
+          "The certificate {} expires at {}", settings.getValue().certificateFile(), expiryTime);
     }
-    return peer.nodeId();
   }
 
-  @SuppressWarnings("JavaUtilDate")
-  private List<X509Certificate> readValidChain(Path file) throws GeneralSecurityException {
-    List<X509Certificate> certificates = TlsContexts.readCertificates(file);
-    NodeIdentity certified = NodeIdentity.fromCertificate(certificates.getFirst());
-    if (!certified.equals(identity)) {
-      throw new IllegalArgumentException(
-          "the certificate is that of %s; expected %s".formatted(certified, identity));
-    }
-    PKIXParameters parameters =
-        new PKIXParameters(
-            authorities.stream()
-                .map(authority -> new TrustAnchor(authority, null))
-                .collect(Collectors.toSet()));
-    parameters.setRevocationEnabled(false);
-    CertPathValidator.getInstance("PKIX")
-        .validate(
-            CertificateFactory.getInstance("X.509").generateCertPath(certificates), parameters);
-    Instant expiry = certificates.getFirst().getNotAfter().toInstant();
-    if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
-      LOGGER.warn("The certificate {} expires at {}", file, expiry);
-    }
-    return certificates;
-  }
-
-  private PrivateKey readKey(Path keyFile) throws IOException {
-    if (Files.getPosixFilePermissions(keyFile).contains(PosixFilePermission.OTHERS_READ)) {
-      throw new IllegalArgumentException("every user can read the file; expected mode 600 or 640");
-    }
-    return PrivateKeys.readKey(keyFile, chain.getFirst());
-  }
-
-  private interface FileParser<T> {
-    T parseFile(Path file) throws IOException, GeneralSecurityException;
-  }
-
-  private static <T> T useFile(String settingName, Path file, FileParser<T> parser) {
-    try {
-      return parser.parseFile(file);
-    } catch (IOException | GeneralSecurityException | IllegalArgumentException exception) {
-      Object problem =
-          exception instanceof IllegalArgumentException ? exception.getMessage() : exception;
-      throw new ConfigurationException(
-          "setting %s = %s: %s".formatted(settingName, file, problem), exception);
-    }
+  private NettyNetwork createNetwork(NettyEventLoop eventLoop, ClientAuth clientAuth) {
+    return new NettyNetwork(eventLoop, () -> requireNonNull(contexts.get(clientAuth)));
   }
 }

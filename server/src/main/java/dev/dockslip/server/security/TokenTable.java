@@ -31,7 +31,10 @@ public record TokenTable(List<Entry> entries) {
   public record Entry(String name, String sha256, Set<Role> roles) {
     /** Returns whether the token may do what requires {@code role}. */
     public boolean hasRole(Role role) {
-      return role == Role.PUBLIC || roles.contains(role) || roles.contains(Role.ADMIN);
+      return role == Role.PUBLIC
+          || roles.contains(role)
+          || roles.contains(Role.ADMIN)
+          || (role == Role.METRICS && roles.contains(Role.CONSUME));
     }
 
     /** Explains the refusal of {@code operation}. */
@@ -64,9 +67,11 @@ public record TokenTable(List<Entry> entries) {
           switch (name.strip().toLowerCase(Locale.ROOT)) {
             case "produce" -> Role.PRODUCE;
             case "consume" -> Role.CONSUME;
+            case "metrics" -> Role.METRICS;
             case "admin" -> Role.ADMIN;
             default ->
-                throw new IllegalArgumentException("expected a list of produce, consume and admin");
+                throw new IllegalArgumentException(
+                    "expected a list of produce, consume, metrics and admin");
           });
     }
     return roles;
@@ -81,7 +86,11 @@ public record TokenTable(List<Entry> entries) {
 
   /** Returns the entry of {@code token}, in a time that does not depend on what matches. */
   public @Nullable Entry findEntry(String token) {
-    byte[] hash = hashToken(token).getBytes(UTF_8);
+    return findEntryByHash(hashToken(token));
+  }
+
+  @Nullable Entry findEntryByHash(String sha256) {
+    byte[] hash = sha256.getBytes(UTF_8);
     Entry match = null;
     for (Entry entry : entries) {
       if (MessageDigest.isEqual(hash, entry.sha256().getBytes(UTF_8))) {

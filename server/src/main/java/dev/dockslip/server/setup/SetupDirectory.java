@@ -70,7 +70,8 @@ public final class SetupDirectory {
   }
 
   /**
-   * Writes a new cluster, with the tokens {@code admin}, {@code producer} and {@code consumer}.
+   * Writes a new cluster, with the tokens {@code admin}, {@code producer}, {@code consumer} and
+   * {@code metrics}.
    *
    * @param dataDirectory the parent of each node's data directory, {@code node-ID}
    * @param extraSettings added to every node's file
@@ -98,6 +99,7 @@ public final class SetupDirectory {
     shared.putAll(addToken(files, "admin", Set.of(Role.ADMIN), addresses));
     shared.putAll(addToken(files, "producer", Set.of(Role.PRODUCE), addresses));
     shared.putAll(addToken(files, "consumer", Set.of(Role.CONSUME), addresses));
+    shared.putAll(addToken(files, "metrics", Set.of(Role.METRICS), addresses));
     for (int index = 0; index < addresses.size(); index++) {
       shared.putAll(addresses.get(index).toMemberSettings(index + 1));
     }

@@ -60,9 +60,7 @@ class RemovedNodeTest {
         servers.add(DockslipServer.start(configuration, application));
       }
       waitUntil("the nodes are ready", () -> servers.stream().allMatch(DockslipServer::isReady));
-      NettyNetwork network =
-          new TlsSecurity(spare.security(), new NodeIdentity(spare.placement().clusterId(), 4))
-              .createClientNetwork(eventLoop);
+      NettyNetwork network = NodeSecurity.load(spare).createClientNetwork(eventLoop);
       assertThat(sendPing(eventLoop, network, address)).isEqualTo(new Response.Done());
 
       try (DockslipClient admin =

@@ -23,6 +23,7 @@ import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Message;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.TokenFrame;
@@ -33,6 +34,8 @@ import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.cluster.LoopbackPorts;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.config.SettingsFile;
+import dev.dockslip.server.http.Role;
 import dev.dockslip.server.security.CertificateAuthority.CertifiedKey;
 import dev.dockslip.server.setup.SetupDirectory;
 import io.netty.bootstrap.Bootstrap;
@@ -53,16 +56,21 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -271,16 +279,8 @@ class SecuredClusterTest {
 
   @Test
   void httpRequiresBearerTokenWithRole() throws Exception {
-    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-    authorities.load(null, null);
-    authorities.setCertificateEntry(
-        "ca", TlsContexts.readCertificates(getAuthorityFile()).getFirst());
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(authorities);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
     String key = "/v1/keys/script/http";
-    try (HttpClient http = HttpClient.newBuilder().sslContext(context).build()) {
+    try (HttpClient http = createHttpClient()) {
       waitUntil(
           "HTTP is ready", () -> sendHttp(http, "GET", "/health/ready", "").statusCode() == 200);
       assertThat(sendHttp(http, "GET", key, "").headers().firstValue("www-authenticate"))
@@ -293,15 +293,147 @@ class SecuredClusterTest {
       assertThat(sendHttp(http, "GET", key, getToken("producer")).statusCode()).isEqualTo(403);
       assertThat(sendHttp(http, "GET", key, getToken("consumer")).body()).contains("\"count\":1");
       assertThat(sendHttp(http, "GET", key, getToken("admin")).statusCode()).isEqualTo(200);
+
+      assertThat(sendHttp(http, "GET", key, getToken("metrics")).statusCode()).isEqualTo(403);
+      assertThat(Stream.of("metrics", "consumer", "admin", "producer"))
+          .map(name -> sendHttp(http, "GET", "/metrics", getToken(name)).statusCode())
+          .containsExactly(200, 200, 200, 403);
     }
   }
 
-  private HttpResponse<String> sendHttp(HttpClient http, String method, String path, String token) {
+  @Test
+  void tokensAndCertificatesReloadIndependently() throws Exception {
+    Path settingsFile = setup.getNodeFile(1);
+    String originalSettings = Files.readString(settingsFile);
+    String tokenSettings = SettingsFile.format(setup.createToken("added", Set.of(Role.CONSUME)));
+    setup.renewCertificates(directory.resolve("renewed"), List.of());
+    Certificate originalCertificate = fetchCertificate();
+    try (HttpClient http = createHttpClient()) {
+      Files.writeString(settingsFile, originalSettings + tokenSettings);
+      installRenewedFile("node.key");
+      waitUntil(
+          "the token is accepted, and the key without its certificate is reported",
+          () -> scrapeMetrics(http, "added").contains("dockslip_security_reload_failed 1"));
+      assertThat(fetchCertificate()).isEqualTo(originalCertificate);
+
+      CompletableFuture<Message> refusal = openPingedConnection(getToken("added"));
+      CompletableFuture<Message> otherRefusal = openPingedConnection(getToken("consumer"));
+      CompletableFuture<?> previewsEnd = openPreviewStream(http, getToken("added"));
+      Files.writeString(settingsFile, originalSettings);
+      installRenewedFile("node.crt");
+
+      assertThat(awaitResult(refusal))
+          .isEqualTo(new Response.Failure(ErrorCode.UNAUTHENTICATED, "token 'added' was revoked"));
+      assertThat(sendHttp(http, "GET", "/metrics", getToken("added")).statusCode()).isEqualTo(401);
+      emitPreviewsUntilDone(previewsEnd);
+      waitUntil(
+          "the certificate is reloaded",
+          () -> scrapeMetrics(http, "metrics").contains("dockslip_security_reload_failed 0"));
+      assertThat(TlsContexts.readCertificates(directory.resolve("renewed/node-1/node.crt")))
+          .singleElement()
+          .isEqualTo(fetchCertificate());
+      assertThat(otherRefusal).isNotDone();
+    }
+  }
+
+  private void installRenewedFile(String name) throws IOException {
+    Files.move(
+        Files.copy(
+            directory.resolve("renewed/node-1/" + name),
+            directory.resolve(name),
+            StandardCopyOption.COPY_ATTRIBUTES),
+        setup.getNodeFile(1).resolveSibling(name),
+        StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the certificate that node 1 presents to a new connection. */
+  private Certificate fetchCertificate() throws Exception {
+    try (HttpClient http = createHttpClient()) {
+      return sendHttp(http, "GET", "/openapi.json", "")
+          .sslSession()
+          .orElseThrow()
+          .getPeerCertificates()[0];
+    }
+  }
+
+  private String scrapeMetrics(HttpClient http, String tokenName) {
+    return sendHttp(http, "GET", "/metrics", getToken(tokenName)).body();
+  }
+
+  /** Returns the first failure that node 1 sends after it has answered a ping. */
+  private CompletableFuture<Message> openPingedConnection(String token) {
+    CompletableFuture<Message> pong = new CompletableFuture<>();
+    CompletableFuture<Message> failure = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void onFrame(Connection connection, byte[] frame) {
+            Message message = FrameCodec.decode(frame).message();
+            (message instanceof Response.Failure ? failure : pong).complete(message);
+          }
+
+          @Override
+          public void onClose(Connection connection) {}
+        };
+    NettyNetwork network = createClientNetwork(getAuthorityFile());
+    eventLoop.execute(
+        () -> {
+          Connection connection = network.connect(firstNode.getMember().clientAddress(), listener);
+          connection.send(TokenFrame.encode(token));
+          connection.send(FrameCodec.encode(new Frame(1, new Request.Ping(0))));
+        });
+    awaitResult(pong);
+    return failure;
+  }
+
+  /** Returns the end of a stream that node 1 has accepted. */
+  private CompletableFuture<?> openPreviewStream(HttpClient http, String token) {
+    waitUntil(
+        "HTTP is ready", () -> sendHttp(http, "GET", "/health/ready", "").statusCode() == 200);
+    HttpRequest request = createRequest("/v1/outputs/notes/previews", token).build();
+    HttpResponse<Stream<String>> response =
+        awaitResult(http.sendAsync(request, HttpResponse.BodyHandlers.ofLines()));
+    assertThat(response.statusCode()).isEqualTo(200);
+    return CompletableFuture.runAsync(
+        () -> response.body().forEach(_ -> {}), Thread.ofVirtual()::start);
+  }
+
+  private void emitPreviewsUntilDone(CompletableFuture<?> previewsEnd) {
+    Step[] steps = {Step.Action.PREVIEW.with("secret")};
+    try (DockslipClient client = DockslipClient.connect(loadClient("producer"));
+        Producer producer = client.openProducer(ProducerSettings.anonymous())) {
+      waitUntil(
+          "the stream of previews ends",
+          () -> {
+            awaitResult(producer.submit(SCRIPTS, "previewed", steps));
+            return previewsEnd.isDone();
+          });
+    }
+  }
+
+  private HttpClient createHttpClient() throws GeneralSecurityException, IOException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    authorities.setCertificateEntry(
+        "ca", TlsContexts.readCertificates(getAuthorityFile()).getFirst());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return HttpClient.newBuilder().sslContext(context).build();
+  }
+
+  private HttpRequest.Builder createRequest(String path, String token) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + firstNode.listenAddresses().http() + path));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }
+    return request;
+  }
+
+  private HttpResponse<String> sendHttp(HttpClient http, String method, String path, String token) {
+    HttpRequest.Builder request = createRequest(path, token);
     if (method.equals("POST")) {
       request
           .headers("Content-Type", "application/json", "Idempotency-Key", "1")

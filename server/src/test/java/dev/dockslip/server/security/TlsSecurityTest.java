@@ -33,7 +33,7 @@ class TlsSecurityTest {
   void certificateIsAcceptedUntilItExpires() throws Exception {
     SecuritySettings settings = writeFiles(Instant.now().plus(Duration.ofHours(1)));
 
-    assertThatNoException().isThrownBy(() -> new TlsSecurity(settings, IDENTITY));
+    assertThatNoException().isThrownBy(() -> NodeCertificates.readFiles(settings, IDENTITY));
   }
 
   @Test
@@ -44,14 +44,14 @@ class TlsSecurityTest {
         "-----BEGIN EC PARAMETERS-----\nBggqhkjOPQMBBw==\n-----END EC PARAMETERS-----\n"
             + Files.readString(settings.keyFile()));
 
-    assertThatNoException().isThrownBy(() -> new TlsSecurity(settings, IDENTITY));
+    assertThatNoException().isThrownBy(() -> NodeCertificates.readFiles(settings, IDENTITY));
   }
 
   @Test
   void expiredCertificateIsRefused() throws Exception {
     SecuritySettings settings = writeFiles(Instant.now().minus(Duration.ofHours(1)));
 
-    assertThatThrownBy(() -> new TlsSecurity(settings, IDENTITY))
+    assertThatThrownBy(() -> NodeCertificates.readFiles(settings, IDENTITY))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("security.certificate = " + settings.certificateFile())
         .hasRootCauseInstanceOf(CertificateExpiredException.class);
