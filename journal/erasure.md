@@ -45,11 +45,14 @@ Comparing times instead of log indexes was wrong on paper: an ancestor can finis
 Review found that a restore rewinds the producers, whose resent inputs create the key again. Dropping those would need each producer's position at the erasure, for
 sources that may not resend the same events, so `restore` only names the keys.
 
+**"No rule relates two partitions" was wrong across timelines.** After a restore to a time before a split, the parent erases the key. A second restore, back to the first
+timeline, then read only the child's erasures, and the key returned. A partition now also repeats its ancestors' erasures of later timelines.
+
 A partition's last archived segment never expires, so the leader writes one more entry some time after an erasure.
 
 ## Checks
 
 `fleet` with 100,000 keys, 2,000 events/s and a deadline of 40 s verified every answer while the nodes purged. Two erasures of absent keys took 0.2 and 0.4 s there.
-The cost of a purge with millions of keys is not measured. The simulator does not run purges, so a crash in the middle of one is not tested.
+The cost of a purge with millions of keys is not measured. `LogCrashTest` crashes the log during its purges, and `PurgeCrashTest` kills a process that purges its rows. Neither found a bug.
 
 `ErasureTest` also found an older bug: `restore --time` took an idle partition's empty segment for the one with the same last index, and reported a missing segment.

@@ -129,10 +129,7 @@ public record RestorePlan(
       throws IOException {
     List<KeyId> keyIds = new ArrayList<>();
     for (long id : archive.listTimelineIds()) {
-      for (ArchiveStream stream :
-          id < source.id()
-              ? List.<ArchiveStream>of()
-              : archive.listStreams(id, partition.partition())) {
+      for (ArchiveStream stream : listErasingStreams(archive, id, partition.partition())) {
         int order =
             id > source.id() ? 1 : Integer.compare(stream.getRecoveryId(), partition.recoveryId());
         for (ErasureLedger.Item item : stream.getErasures().listItems()) {
@@ -143,6 +140,24 @@ public record RestorePlan(
       }
     }
     return keyIds;
+  }
+
+  /**
+   * A later timeline may lack the split that has created {@code partitionId}. An ancestor has then
+   * erased its keys.
+   */
+  private List<ArchiveStream> listErasingStreams(Archive archive, long id, int partitionId)
+      throws IOException {
+    List<ArchiveStream> streams = new ArrayList<>();
+    if (id >= source.id()) {
+      streams.addAll(archive.listStreams(id, partitionId));
+    }
+    for (PartitionPlan parent : partitions) {
+      if (id > source.id() && parent.point().summary().getChildren().containsKey(partitionId)) {
+        streams.addAll(listErasingStreams(archive, id, parent.partition()));
+      }
+    }
+    return streams;
   }
 
   void save(Archive archive) throws IOException {

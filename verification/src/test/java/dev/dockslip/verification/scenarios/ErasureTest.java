@@ -14,6 +14,7 @@ import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
@@ -130,18 +131,26 @@ final class ErasureTest extends KeySetScenario {
 
     restoreState(isBeforeSplit ? beforeSplit : afterSplit);
 
-    pollUntil(
-        "the erasure is repeated",
-        () ->
-            awaitResult(
-                client
-                    .getStateReader()
-                    .readKey(ITEMS.name(), KEY)
-                    .handle((_, failure) -> failure == null)));
-    assertErased();
-    startConsumer();
-    assertEmitsOfEach(OTHER_KEYS, "before", "after");
-    assertThat(consumer.getEmits(KEY)).isEmpty();
+    assertErasedAgain();
+  }
+
+  @Test
+  void restoreRepeatsTheErasureOfALaterTimelineThatLacksASplit() throws IOException {
+    startCluster();
+    fillKey();
+    runFor(Duration.ofSeconds(2));
+    Instant beforeSplit = getTrueTime();
+    startSplit(1L << 61);
+    runFor(Duration.ofSeconds(10));
+    long firstTimelineId = getArchive().findLastTimelineId();
+    restoreState(beforeSplit);
+    eraseKey();
+    runFor(Duration.ofSeconds(12));
+
+    restoreCluster(new RestoreTarget(null, firstTimelineId, null), /* nodeCount= */ 3);
+
+    assertThat(client.getPlacement().findPartition(KEY).origin()).isNotNull();
+    assertErasedAgain();
   }
 
   @Test
@@ -215,6 +224,21 @@ final class ErasureTest extends KeySetScenario {
 
   private void eraseKey() {
     awaitResult(client.getAdmin().eraseKey(ITEMS.name(), KEY));
+  }
+
+  private void assertErasedAgain() {
+    pollUntil(
+        "the erasure is repeated",
+        () ->
+            awaitResult(
+                client
+                    .getStateReader()
+                    .readKey(ITEMS.name(), KEY)
+                    .handle((_, failure) -> failure == null)));
+    assertErased();
+    startConsumer();
+    assertEmitsOfEach(OTHER_KEYS, "before", "after");
+    assertThat(consumer.getEmits(KEY)).isEmpty();
   }
 
   private void assertErased() {
