@@ -1,12 +1,15 @@
 package dev.dockslip.verification.simulation.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.storage.log.LogMark;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.LogStore.Condition;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,6 +34,39 @@ final class LogCrashTest {
       }
       scenario.stopProcess();
       scenario.restartProcess();
+    }
+    scenario.writeFinalBatch();
+    scenario.checkAllEntries();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void purgeWithCrashesKeepsLaterWritesAndLeavesNoEarlierPayload(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(~seed);
+    LogScenario scenario = new LogScenario(seed, /* isPurged= */ true);
+    for (int purgeCount = 0; purgeCount < 3; purgeCount++) {
+      scenario.runSteps(random.nextInt(2000));
+      scenario.writeFinalBatch();
+      List<String> payloads = listPayloadPrefixes(scenario.process);
+      LogMark mark = scenario.process.store.createMark();
+      for (int stepCount = 0; !scenario.continuePurge(mark); stepCount++) {
+        assertThat(stepCount).isLessThan(10_000);
+        scenario.runSteps(random.nextInt(10));
+        assertThat(scenario.process.failure).isNull();
+        if (random.nextInt(10) == 0) {
+          scenario.stopProcess();
+          scenario.restartProcess();
+        }
+      }
+      // A deleted file may reappear after a power loss. The next start deletes it again.
+      scenario.disk.losePower();
+      scenario.restartProcess();
+      scenario.writeFinalBatch();
+
+      for (String name : scenario.disk.listFiles()) {
+        String content = new String(scenario.disk.readFile(name), ISO_8859_1);
+        assertThat(payloads.stream().filter(content::contains).count()).as(name).isZero();
+      }
     }
     scenario.writeFinalBatch();
     scenario.checkAllEntries();
@@ -71,5 +107,14 @@ final class LogCrashTest {
       scenario.writeFinalBatch();
       scenario.checkAllEntries();
     }
+  }
+
+  private static List<String> listPayloadPrefixes(LogProcess process) {
+    return IntStream.range(0, LogModel.PARTITION_COUNT)
+        .boxed()
+        .flatMap(partition -> process.readEntries(partition).stream())
+        .filter(entry -> entry.payload().length >= Long.BYTES)
+        .map(entry -> new String(entry.payload(), 0, Long.BYTES, ISO_8859_1))
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.log.LogMark;
 import dev.dockslip.storage.log.LogStore.Condition;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
@@ -21,6 +22,7 @@ final class LogScenario {
   private final SplittableRandom random;
   private final WriteAheadLog.Settings settings;
   private final int maxPayloadBytes;
+  private final boolean isPurged;
 
   /** Write {@code i} has position {@code i + 1}. */
   private final List<Consumer<LogModel>> writes = new ArrayList<>();
@@ -37,6 +39,11 @@ final class LogScenario {
   LogProcess process;
 
   LogScenario(long seed) throws IOException {
+    this(seed, /* isPurged= */ false);
+  }
+
+  LogScenario(long seed, boolean isPurged) throws IOException {
+    this.isPurged = isPurged;
     random = new SplittableRandom(seed);
     disk = new SimulatedDisk(random.nextLong());
     int segmentBytes = 4096 << random.nextInt(2);
@@ -217,7 +224,25 @@ final class LogScenario {
       }
       crashProcess();
     }
-    return new LogProcess(disk, settings);
+    LogProcess opened = new LogProcess(disk, settings);
+    if (isPurged) {
+      opened.store.enablePurges();
+    }
+    return opened;
+  }
+
+  /** Releases all entries, takes a step of the purge, and returns whether that is complete. */
+  boolean continuePurge(LogMark mark) {
+    for (int partition = 0; partition < LogModel.PARTITION_COUNT; partition++) {
+      PartitionLog log = process.store.getLog(partition);
+      releasedIndexes[partition] = log.getLastIndex();
+      log.release(log.getLastIndex());
+    }
+    boolean isComplete = process.store.purgeUpTo(mark);
+    if (process.store.getWrittenPosition() > writes.size()) {
+      addWrite(_ -> {});
+    }
+    return isComplete;
   }
 
   /** Restarts, and checks that the log holds a prefix of the writes with every durable one. */
