@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 /** Replays each key's receipts on a model, and compares outcomes, reads and call attempts with it. */
 final class Checker {
   /** A cluster counts as healthy this long after a fault, which includes the return of preferred leaders. */
-  private static final long RECOVERY_MILLIS = 12_000, ORDER_TOLERANCE_MILLIS = 500;
+  static final long RECOVERY_MILLIS = 12_000, ORDER_TOLERANCE_MILLIS = 500;
   private final FaultRun run;
   private final Map<Long, Receipt> eventReceipts = new HashMap<>(), messageReceipts = new HashMap<>(), resultReceipts = new HashMap<>();
 
@@ -21,15 +21,16 @@ final class Checker {
     if (!holds) run.addViolation(promiseId, format, arguments);
   }
 
-  private boolean isHealthy(long epochMillis) {
+  boolean isHealthy(long epochMillis) {
     return run.faultIntervals.stream().noneMatch(interval -> epochMillis > interval[0] - 5000 && epochMillis < interval[1] + RECOVERY_MILLIS);
   }
 
-  void checkHistory(int deadLetterCount) {
+  void checkHistory(int deadLetterCount) throws Exception {
     Map<Integer, List<Receipt>> receiptsByKey = run.deliveredReceipts.stream().collect(Collectors.groupingBy(Receipt::key));
     if (Main.getOption("mutate", "").equals("drop-receipt")) receiptsByKey.get(0).remove(100);
     Map<Integer, List<Read>> readsByKey = run.reads.stream().collect(Collectors.groupingBy(Read::key));
     for (int key = 0; key < FaultRun.KEY_COUNT; key++) checkKey(key, receiptsByKey.getOrDefault(key, List.of()), readsByKey.getOrDefault(key, List.of()));
+    receiptsByKey.forEach(new TimerOrderChecker(run, this)::checkKey);
     receiptsByKey.forEach((key, receipts) -> checkCondition(receipts.stream().map(Receipt::invocationId).toList().equals(run.httpInvocationIdsByKey.get(key)), "EMIT-HTTP", "the HTTP consumer has other emits of key %d", key));
     Map<Integer, List<Long>> invocationIdsByKey = new HashMap<>();
     for (JournalPage page : run.journalPages) {
@@ -111,7 +112,7 @@ final class Checker {
   }
 
   private void checkKey(int key, List<Receipt> receipts, List<Read> reads) {
-    long hash = 0, lastTime = 0, lastInvocationId = 0, lastFiredDueTime = 0;
+    long hash = 0, lastTime = 0, lastInvocationId = 0;
     Map<String, Long> entries = new TreeMap<>();
     Map<Long, long[]> timers = new HashMap<>();
     Map<Integer, Long> lastIdByProducer = new HashMap<>(), lastInvocationBySender = new HashMap<>();
@@ -139,11 +140,6 @@ final class Checker {
           checkCondition(timer != null && timer[0] == input.id && timer[1] == values[6], "TIMER-1", "key %d fired the timer of input %d, which is not set", key, input.id);
           checkCondition(values[3] >= values[6] && values[7] >= values[6], "TIMER-2", "timer of input %d fired %d ms early", input.id, values[6] - values[7]);
           checkCondition(timers.values().stream().allMatch(other -> other[1] >= values[6]), "TIMER-4", "key %d fired timers out of order", key);
-          lastFiredDueTime = values[6];
-          if (!FaultRun.isBlockingKey(key) && isHealthy(values[6])) {
-            run.incrementCount("healthy timer firings");
-            checkCondition(values[7] - values[6] <= 5000, "TIMER-3", "timer of key %d fired %d ms late", key, values[7] - values[6]);
-          }
         }
         case MESSAGE -> {
           Long previous = lastInvocationBySender.put(input.key, values[6]);
@@ -161,7 +157,6 @@ final class Checker {
             observations.add(new long[] {input.outcomeMicros, version});
           }
           if (isHealthy(input.submitEpochMillis)) {
-            checkCondition(input.submitEpochMillis > lastFiredDueTime - ORDER_TOLERANCE_MILLIS, "TIMER-4", "input %d was sent %d ms before the due time of a timer that ran first", input.id, lastFiredDueTime - input.submitEpochMillis);
             checkCondition(timers.values().stream().allMatch(timer -> timer[1] > input.submitEpochMillis - ORDER_TOLERANCE_MILLIS), "TIMER-4", "input %d ran before a due timer", input.id);
           }
         }

@@ -20,6 +20,13 @@ final class FaultRun {
     Operation operation;
     Outcome.Status status = Outcome.Status.UNKNOWN;
     long outcomeMicros, reply;
+    /** An upper bound on the submit time of the attempt that was applied. */
+    volatile long lastSubmitEpochMillis;
+
+    CompletableFuture<Outcome> recordAttempt(CompletableFuture<Outcome> attempt) {
+      if (lastSubmitEpochMillis == 0 || status == Outcome.Status.UNKNOWN || status == Outcome.Status.NOT_APPLIED) lastSubmitEpochMillis = System.currentTimeMillis();
+      return attempt;
+    }
   }
 
   record Receipt(int key, long invocationId, long[] values, long deliveryMicros) {}
@@ -291,7 +298,7 @@ final class FaultRun {
         for (int index = getIntOption("burst", 20_000); index > 0; index--) {
           Input input = createInput(random, producerId);
           if (input.operation == Operation.UPDATE) input.secondArgument = -1;
-          producer.submit(createSubmission(input)).thenAccept(outcome -> recordOutcome(input, outcome, false));
+          input.recordAttempt(producer.submit(createSubmission(input))).thenAccept(outcome -> recordOutcome(input, outcome, false));
         }
       } catch (DockslipException exception) {
         if (exception.getReason() != DockslipException.Reason.OVERLOADED) addViolation("PRODUCER_FAILURE", "burst: %s", exception);
@@ -473,7 +480,7 @@ final class FaultRun {
             source.add(createInput(random, producerId));
           }
           Input input = source.get(index);
-          producer.submit(createSubmission(input).withPosition(index + 1)).thenAccept(outcome -> recordOutcome(input, outcome, true));
+          input.recordAttempt(producer.submit(createSubmission(input).withPosition(index + 1))).thenAccept(outcome -> recordOutcome(input, outcome, true));
         }
         producer.close();
         return;
@@ -492,7 +499,7 @@ final class FaultRun {
         for (; isRunning; sleepMillis(6)) {
           Input input = createInput(random, producerId);
           input.status = Outcome.Status.NOT_APPLIED;
-          producer.submit(createSubmission(input)).thenAccept(outcome -> recordOutcome(input, outcome, false));
+          input.recordAttempt(producer.submit(createSubmission(input))).thenAccept(outcome -> recordOutcome(input, outcome, false));
         }
       } catch (DockslipException exception) {
         if (exception.getReason() != DockslipException.Reason.TIMEOUT) addViolation("PRODUCER_FAILURE", "%s", exception);
@@ -505,7 +512,7 @@ final class FaultRun {
     SplittableRandom random = new SplittableRandom(seed * 100 + 11);
     for (; isRunning; sleepMillis(20)) {
       Input input = createInput(random, UNORDERED_PRODUCER);
-      Runnable request = () -> client.submitEvent(createSubmission(input), "event-" + input.id, Duration.ofSeconds(2)).thenAccept(outcome -> recordOutcome(input, outcome, true));
+      Runnable request = () -> input.recordAttempt(client.submitEvent(createSubmission(input), "event-" + input.id, Duration.ofSeconds(2))).thenAccept(outcome -> recordOutcome(input, outcome, true));
       request.run();
       CompletableFuture.delayedExecutor(random.nextInt(5000), TimeUnit.MILLISECONDS).execute(request);
     }
@@ -523,7 +530,7 @@ final class FaultRun {
       incrementCount("chained events");
       Thread.startVirtualThread(() -> {
         for (; input.status == Outcome.Status.UNKNOWN; sleepMillis(100)) {
-          client.submitEvent(createSubmission(input), "event-" + input.id, previousKey, Duration.ofSeconds(2))
+          input.recordAttempt(client.submitEvent(createSubmission(input), "event-" + input.id, previousKey, Duration.ofSeconds(2)))
               .thenAccept(outcome -> recordOutcome(input, outcome, true)).exceptionally(error -> null).join();
         }
         permits.release();

@@ -26,7 +26,7 @@ public final class TestApplication implements ApplicationProvider {
   static final Attribute<Long> BUCKET = Attribute.ofInteger("bucket");
   static final Attribute<String> LABEL = Attribute.ofText("label");
   static final MapState<long[]> ENTRIES = new MapState<>("entries", LONGS);
-  /** Operation, input id, previous hash, time, map digest, timer digest, two details. */
+  /** Operation, input id, previous hash, time, map digest, timer digest, two details, input watermark. */
   static final Output<long[]> RECEIPTS = new Output<>("receipts", LONGS);
   static final Output<String> PROBE_EVENTS = new Output<>("probe-events", Codec.utf8());
   static final Service<long[], long[]> SERVICE = new Service<>("plain", LONGS, LONGS);
@@ -114,7 +114,7 @@ public final class TestApplication implements ApplicationProvider {
         case SLEEP -> LockSupport.parkNanos(event[3] * 1_000_000);
         default -> {}
       }
-      recordInvocation(context, operation, inputId, previousHash, detail, secondDetail);
+      recordInvocation(context, operation, inputId, previousHash, detail, secondDetail, 0);
       if (operation == Operation.FAIL) {
         context.timers().set("0", Duration.ZERO, LONGS, new long[] {inputId});
         context.state(ENTRIES).put("0", new long[] {inputId});
@@ -126,13 +126,14 @@ public final class TestApplication implements ApplicationProvider {
 
     @Override
     public void onTimer(Context context, FiredTimer timer) {
-      recordInvocation(context, Operation.TIMER_FIRED, timer.decodePayload(LONGS)[0], readHash(context), timer.dueTime().toEpochMilli(), System.currentTimeMillis());
+      recordInvocation(context, Operation.TIMER_FIRED, timer.decodePayload(LONGS)[0], readHash(context), timer.dueTime().toEpochMilli(), System.currentTimeMillis(),
+          timer.inputWatermark().toEpochMilli());
     }
 
     @Override
     public void onCallResult(Context context, CallResult result) {
       long[] response = result.decodeResponse(SERVICE);
-      recordInvocation(context, Operation.CALL_RESULT, response[1], readHash(context), response[0], result.callId().hashCode());
+      recordInvocation(context, Operation.CALL_RESULT, response[1], readHash(context), response[0], result.callId().hashCode(), 0);
     }
 
     private static long readHash(Context context) { return Long.parseLong(context.state(STATE).orElse("0")); }
@@ -141,7 +142,7 @@ public final class TestApplication implements ApplicationProvider {
       return new long[] {inputId, previousToken, readHash(context), context.now().toEpochMilli(), context.random().nextLong(), context.newId().getLeastSignificantBits()};
     }
 
-    private static void recordInvocation(Context context, Operation operation, long inputId, long previousHash, long detail, long secondDetail) {
+    private static void recordInvocation(Context context, Operation operation, long inputId, long previousHash, long detail, long secondDetail, long watermark) {
       long hash = computeHash(previousHash, operation.ordinal(), inputId), mapDigest = 0, timerDigest = 0;
       if (operation != Operation.DELETE) context.state(STATE).set(Long.toString(hash));
       if (operation != Operation.DELETE && inputId % 3 == 0) {
@@ -156,7 +157,7 @@ public final class TestApplication implements ApplicationProvider {
           timerDigest = computeHash(timerDigest, index, context.timers().getDueTime("" + index).map(Instant::toEpochMilli).orElse(0L));
         }
       }
-      context.emit(RECEIPTS, new long[] {operation.ordinal(), inputId, previousHash, context.now().toEpochMilli(), mapDigest, timerDigest, detail, secondDetail});
+      context.emit(RECEIPTS, new long[] {operation.ordinal(), inputId, previousHash, context.now().toEpochMilli(), mapDigest, timerDigest, detail, secondDetail, watermark});
       context.reply(LONGS, new long[] {hash});
     }
   }
