@@ -122,3 +122,13 @@ One verified run each on the same three 4-core machines with 16 GiB, at `c6e87c5
 
 The rates give 88%, which overstates it: during the first run, the training of the AOT cache took half a core per node, and one host 0.8. The CPU time gives
 66%. The difference is in scans, at 0.5 of a core per node, and in checkpoints and compaction.
+
+## Where the time goes
+
+**Questions for twelve 8-core machines and six generators:** which machines finish each phase last, and why? What makes up the p99, and what ends the
+rate between 1,000,000 and 2,000,000 events/s? What do the rebuilds cost that start two minutes after a zone has failed?
+
+## Sixty machines through a power loss
+
+**Question:** do 60 two-core nodes with the archive on lose nothing when all lose power at 150,000 events/s, and how soon have they caught up? One
+machine cannot drop unsynced writes, or run 240 partitions whose replicas all check the archive at once.

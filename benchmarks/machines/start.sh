@@ -6,6 +6,7 @@ set -euo pipefail
 bin="$(dirname "$0")"
 setup="${1:?expected SETUP_DIRECTORY}" logs="${2:?expected LOG_DIRECTORY}" role="${3:?expected a role}"
 mkdir -p "$logs"
+monitor_arguments=()
 
 case "$role" in
   founder | node)
@@ -14,6 +15,7 @@ case "$role" in
       "$bin/dockslip" bootstrap --config "$config" >/dev/null
     fi
     "$bin/dockslip" server --config "$config" >>"$logs/node.log" 2>&1 &
+    monitor_arguments=("$config" "$setup/clients/admin.properties")
     ;;
   generator)
     "$bin/bench" "@$setup/bench.options" --client-config "$setup/clients/admin.properties" --json \
@@ -26,4 +28,4 @@ case "$role" in
     ;;
 esac
 echo $! >"$logs/pid"
-python3 "$bin/monitor.py" $! >>"$logs/monitor.log" 2>&1 &
+python3 "$bin/monitor.py" $! "${monitor_arguments[@]}" >>"$logs/monitor.jsonl" 2>>"$logs/monitor.log" &

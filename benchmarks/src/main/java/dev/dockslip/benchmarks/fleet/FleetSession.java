@@ -89,6 +89,9 @@ public final class FleetSession implements AutoCloseable {
         measurement.eventsPerSecond(),
         measurement.commitP50Ms(),
         measurement.commitP99MsByWindow());
+    progress.printf(
+        "  this generator's longest call-free latency by second: %s ms%n",
+        observation.callFreeMaxMicrosBySecond().stream().map(micros -> micros / 1_000).toList());
     long eventCount = measurement.eventsPerSecond() * duration.toSeconds();
     double eventsPerFiring = (double) eventCount / Math.max(1, measurement.firedTimerCount());
     results.add(
