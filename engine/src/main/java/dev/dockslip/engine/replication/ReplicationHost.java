@@ -212,6 +212,11 @@ public final class ReplicationHost {
     host.slowNodeDetector.setInputDelayed(isDelayed);
   }
 
+  /** See {@link SlowNodeDetector#getRemainingHoldNanos}. */
+  public long getRemainingHoldNanos() {
+    return host.slowNodeDetector.getRemainingHoldNanos();
+  }
+
   /** Passes {@code sample} to the {@link SlowNodeDetector}. */
   public void addCpuSample(CpuSample sample) {
     host.slowNodeDetector.addCpuSample(sample);

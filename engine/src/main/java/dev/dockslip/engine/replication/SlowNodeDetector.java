@@ -91,7 +91,7 @@ final class SlowNodeDetector {
   private long stepDownEndNanos;
   private int overloadedTickCount;
 
-  /** For how long a slow node must have had no delay before it leads again. */
+  /** The total time that a slow node must spend without its cause before it leads again. */
   private long holdNanos = MIN_HOLD_NANOS;
 
   /** When the current hold ends, or else the earliest time at which the next one can start. */
@@ -172,7 +172,13 @@ final class SlowNodeDetector {
                 meter.getNarrowDelayNanos(provenBytesPerSecond, host.loop.getNanoTime())));
   }
 
+  /** Returns for how much longer this node must be fit before it takes partitions again. */
+  long getRemainingHoldNanos() {
+    return state == State.NORMAL ? 0 : holdEndNanos - lastTickNanos;
+  }
+
   void tick(long nowNanos) {
+    long elapsedNanos = nowNanos - lastTickNanos;
     sampleDelays(nowNanos);
     List<LinkMeter> links =
         host.getReplicationPeerIds().stream()
@@ -197,12 +203,19 @@ final class SlowNodeDetector {
     boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
     boolean isSaturated = Integer.bitCount(delayedTickBits) >= MIN_SATURATED_TICKS;
     if (state != State.NORMAL) {
-      continueHold(links, isSlow() ? isDelayed : isSaturated, nowNanos);
+      boolean hasCause =
+          isSlow()
+              ? isDelayed && haveMostPeers(links, report -> isFaster(report, delayNanos))
+              : isSaturated;
+      // A restart of the hold would never end it on a machine with brief recurring delays.
+      holdEndNanos += hasCause ? elapsedNanos : 0;
+      continueHold(links, nowNanos);
     }
     if (isSlow() || (state == State.NORMAL && nowNanos - holdEndNanos < 0)) {
       return;
     }
-    if (isDelayed && haveMostPeers(links, report -> isFaster(report, delayNanos))) {
+    if (isDelayed
+        && haveMostPeers(links, report -> report.hasCapacity() && isFaster(report, delayNanos))) {
       startHold(State.SLOW, nowNanos);
       LOGGER.warn(
           "Node {} is much slower than its peers, and leads nothing for at least {} s. Its event loop is {} ms late, its log takes {} ms to sync, and its links queue for {} ms",
@@ -269,10 +282,7 @@ final class SlowNodeDetector {
   }
 
   /** A slow leader is better than peers that are down, or that cannot carry its load. */
-  private void continueHold(List<LinkMeter> links, boolean hasCause, long nowNanos) {
-    if (hasCause) {
-      holdEndNanos = nowNanos + holdNanos;
-    }
+  private void continueHold(List<LinkMeter> links, long nowNanos) {
     boolean hasCapacity = haveMostPeers(links, SlowNodeDetector::canCarryLoad);
     overloadedTickCount = Math.max(0, overloadedTickCount + (hasCapacity ? -1 : 1));
     if (overloadedTickCount > MAX_OVERLOADED_TICKS) {
@@ -280,7 +290,7 @@ final class SlowNodeDetector {
     } else if (!isMajority(links.size())) {
       endHold("half or more of its peers are unreachable", nowNanos);
     } else if (nowNanos - holdEndNanos >= 0) {
-      endHold("its delays have ended", nowNanos);
+      endHold("it is no longer much slower than its peers", nowNanos);
     }
   }
 
@@ -318,7 +328,6 @@ final class SlowNodeDetector {
   }
 
   private static boolean isFaster(SpeedReport report, long delayNanos) {
-    return report.hasCapacity()
-        && TimeUnit.MILLISECONDS.toNanos(report.delayMillis()) <= delayNanos / MIN_DELAY_RATIO;
+    return TimeUnit.MILLISECONDS.toNanos(report.delayMillis()) <= delayNanos / MIN_DELAY_RATIO;
   }
 }

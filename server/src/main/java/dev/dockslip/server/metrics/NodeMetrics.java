@@ -64,6 +64,7 @@ public final class NodeMetrics implements AutoCloseable {
 
   private final Map<String, ServiceSample> serviceSamples = new ConcurrentHashMap<>();
   private volatile List<PartitionStatus> replicaStatuses = List.of();
+  private volatile long remainingHoldNanos;
 
   public NodeMetrics(BooleanSupplier isReady, BooleanSupplier isDiskSpaceLow) {
     Stream.of(
@@ -84,6 +85,11 @@ public final class NodeMetrics implements AutoCloseable {
         "1 if the node has less free disk space than limits.min-free-disk",
         Tags.empty(),
         () -> toNumber(isDiskSpaceLow.getAsBoolean()));
+    addGauge(
+        "slow.hold.seconds",
+        "For how much longer a slow or saturated node must be fit before it takes partitions",
+        Tags.empty(),
+        () -> remainingHoldNanos / 1e9);
   }
 
   public void addRowIndex(LongSupplier usedBytes, long maxBytes) {
@@ -161,6 +167,7 @@ public final class NodeMetrics implements AutoCloseable {
     if (!registry.isClosed()) {
       node.sampleServices().forEach(sample -> serviceSamples.put(sample.service(), sample));
       replicaStatuses = node.getReplication().getStatus();
+      remainingHoldNanos = node.getReplication().getRemainingHoldNanos();
       eventLoop.schedule(SAMPLE_INTERVAL.toNanos(), () -> sampleNode(node, eventLoop));
     }
   }

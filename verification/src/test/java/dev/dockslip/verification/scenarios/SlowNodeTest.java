@@ -72,6 +72,40 @@ class SlowNodeTest extends LoadScenario {
     assertThat(listTerms()).isEqualTo(terms);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_DISK", "CPU_QUOTA"})
+  void holdEndsOnceThePeersAreAsSlow(Fault fault) {
+    startLoad();
+    SimulatedNode node = findLeader();
+    setFault(fault, node, true);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+
+    cluster.getNodes().stream()
+        .filter(peer -> !peer.equals(node))
+        .forEach(peer -> setFault(fault, peer, true));
+
+    assertThat(node.isHeldAsSlow()).isTrue();
+    waitUntil("the hold has ended", () -> !node.isHeldAsSlow());
+  }
+
+  @Test
+  void briefRecurringDelaysDoNotRestartTheHold() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    setFault(Fault.SLOW_DISK, node, true);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+
+    for (int period = 0; period < 2; period++) {
+      setFault(Fault.SLOW_DISK, node, true);
+      runFor(Duration.ofSeconds(2));
+      setFault(Fault.SLOW_DISK, node, false);
+      assertThat(node.isHeldAsSlow()).isTrue();
+      runFor(Duration.ofSeconds(8));
+    }
+
+    assertThat(node.isHeldAsSlow()).isFalse();
+  }
+
   @Test
   void singleLongStallOfTheDiskDoesNotKeepANodeFromLeading() {
     startLoad();

@@ -35,6 +35,9 @@ public final class LoadGenerator {
   /** The interval between events at the limit, so that every outage still receives new inputs. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
+  /** The lag at which a follower receives no leadership. */
+  private static final Duration SATURATED_LATENCY = Duration.ofMillis(500);
+
   private final DockslipClient client;
   private final Load load;
   private final HistoryRecorder recorder;
@@ -45,7 +48,7 @@ public final class LoadGenerator {
   private final Set<Integer> registeredPartitions = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong pendingCount = new AtomicLong();
-  private final AtomicLong delayCount = new AtomicLong();
+  private final AtomicLong lateOutcomeCount = new AtomicLong();
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
   private final CompletableFuture<?> submission;
   private volatile boolean isStopped;
@@ -101,9 +104,9 @@ public final class LoadGenerator {
     return pendingCount.get() == 0;
   }
 
-  /** Returns how many events the limit on pending inputs has delayed. */
-  long getDelayCount() {
-    return delayCount.get();
+  /** Returns how many outcomes have taken {@link #SATURATED_LATENCY} or longer. */
+  long getLateOutcomeCount() {
+    return lateOutcomeCount.get();
   }
 
   long getPendingCount() {
@@ -132,7 +135,6 @@ public final class LoadGenerator {
       }
       if (pendingCount.get() >= maxPendingCount.getAsLong()) {
         awaitPendingInputs();
-        delayCount.incrementAndGet();
         long delayUs = RunClock.getTimeUs() - submitUs;
         startUs += delayUs;
         submitUs += delayUs;
@@ -186,6 +188,7 @@ public final class LoadGenerator {
       source = new Source(load.name(), source.instance() + 1);
       return;
     }
+    long lateUs = RunClock.computeDeadlineUs(SATURATED_LATENCY);
     long bufferedUs = isRegistered ? RunClock.getTimeUs() : Acknowledgement.NOT_BUFFERED;
     pendingCount.incrementAndGet();
     var _ =
@@ -195,6 +198,9 @@ public final class LoadGenerator {
                 registeredPartitions.add(partition);
               }
               recorder.recordOutcome(event, result, bufferedUs);
+              if (RunClock.getTimeUs() >= lateUs) {
+                lateOutcomeCount.incrementAndGet();
+              }
               pendingCount.decrementAndGet();
             });
   }

@@ -228,7 +228,8 @@ public final class Workload implements AutoCloseable {
 
   /**
    * Waits for a {@code condition} that needs a follower without lag, as a handover or a move does.
-   * If the live load saturates the machine, all endless loads are throttled until then.
+   * If the machine is saturated in a run that limits its backlog, all endless loads are throttled
+   * until then.
    *
    * @throws IllegalStateException after {@link #PROGRESS_TIMEOUT}, unless a throttled backlog is
    *     still draining
@@ -237,11 +238,13 @@ public final class Workload implements AutoCloseable {
     if (RunClock.waitUntil(condition, SATURATION_TIME)) {
       return;
     }
-    long delayCount = liveLoad.getDelayCount();
+    long lateOutcomeCount = liveLoad.getLateOutcomeCount();
     try {
       Progress.awaitCompletion(
           () -> {
-            isThrottled = liveLoad.getDelayCount() > delayCount;
+            isThrottled =
+                Double.isFinite(maxBacklogSeconds)
+                    && liveLoad.getLateOutcomeCount() > lateOutcomeCount;
             return condition.getAsBoolean();
           },
           () ->
@@ -252,6 +255,11 @@ public final class Workload implements AutoCloseable {
     } finally {
       isThrottled = false;
     }
+  }
+
+  /** Returns whether {@link #awaitClusterState} holds back the endless loads. Thread-safe. */
+  public boolean isThrottled() {
+    return isThrottled;
   }
 
   /** Waits until {@code generator} has ended, and all its inputs have an outcome. */

@@ -44,6 +44,9 @@ public final class Diagnostics {
           readLines(file).stream()
               .map(WARNING_PATTERN::matcher)
               .filter(Matcher::find)
+              // The scenarios pause keys on purpose, and far more often than a node warns
+              // otherwise.
+              .filter(warning -> !warning.group(2).startsWith("\"Paused key repair/"))
               .map(warning -> file.getFileName() + " " + warning.group(1) + " " + warning.group(2))
               .toList();
       appendLastLines(text, warnings, WARNING_LINE_COUNT);

@@ -2,8 +2,10 @@ package dev.dockslip.verification.chaos.scenario;
 
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.fault.FaultyCluster;
+import dev.dockslip.verification.chaos.fault.MetricsProbe;
 import dev.dockslip.verification.chaos.history.Interval;
 import dev.dockslip.verification.chaos.history.RunClock;
+import dev.dockslip.verification.chaos.load.Progress;
 import dev.dockslip.verification.chaos.load.Workload;
 import dev.dockslip.verification.chaos.run.CheckedRun;
 import dev.dockslip.verification.chaos.run.Measurements;
@@ -14,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** What a scenario acts on, and the steps that all scenarios share. */
@@ -27,6 +31,9 @@ record ScenarioContext(
   static final long MAX_P99_MS = 100;
 
   private static final int SHORT_TIME_DIVISOR = 8;
+
+  /** The fourth consecutive hold of a slow node has the maximum duration. */
+  private static final int MAX_SLOW_HOLD_COUNT = 4;
 
   /** How long after a fault the cluster still counts as unhealthy. */
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
@@ -125,18 +132,41 @@ record ScenarioContext(
     sleepScaled(2);
   }
 
-  /** Waits until {@code node} leads a partition, and returns all that it leads. */
+  /**
+   * Waits until {@code node} leads a partition, and returns all that it leads. A busy machine can
+   * make a node slower than its peers, so a short run also waits through holds that count down.
+   */
   Set<Integer> awaitLeadership(LocalNode node) {
     Set<Integer> partitions = new TreeSet<>();
-    workload.awaitClusterState(
-        "node " + node.getId() + " leads a partition",
+    BooleanSupplier isLeading =
         () -> {
           cluster.readLeaders(node).stream()
               .filter(leader -> leader.leaderId() == node.getId())
               .forEach(leader -> partitions.add(leader.partition()));
           return !partitions.isEmpty();
-        });
-    return partitions;
+        };
+    for (int holdCount = 0; ; holdCount++) {
+      boolean permitsHold = holdCount < chooseBySize(0, MAX_SLOW_HOLD_COUNT);
+      workload.awaitClusterState(
+          "node " + node.getId() + " leads a partition",
+          () ->
+              isLeading.getAsBoolean()
+                  || (permitsHold && MetricsProbe.readSlowHoldMillis(node) > 0));
+      if (!partitions.isEmpty()) {
+        return partitions;
+      }
+      AtomicLong holdMillis = new AtomicLong(Long.MAX_VALUE);
+      Progress.awaitCompletion(
+          () -> {
+            // A hold never grows, so a greater value belongs to the next one.
+            long previousMillis = holdMillis.getAndSet(MetricsProbe.readSlowHoldMillis(node));
+            return holdMillis.get() == 0
+                || holdMillis.get() > previousMillis
+                || isLeading.getAsBoolean();
+          },
+          holdMillis::get,
+          () -> "expected that the hold of the slow node " + node.getId() + " ends");
+    }
   }
 
   /** Runs {@code action} while a client sends requests for its keys to {@code node} alone. */

@@ -317,6 +317,11 @@ public final class SimulatedNode {
         : node.getReplication().getLeaseTerm(partition);
   }
 
+  /** Returns whether the running process takes no partitions, because it is slow or saturated. */
+  public boolean isHeldAsSlow() {
+    return requireNonNull(node).getReplication().getRemainingHoldNanos() > 0;
+  }
+
   /** Returns the metrics of the running process. */
   public EngineMetrics getMetrics() {
     return requireNonNull(node).getMetrics();
