@@ -107,6 +107,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [The web console](console.md)
 - [Logging without blocking](logging.md)
 - [Packaging](packaging.md)
+- [The Helm chart](kubernetes.md)
 - [Native libraries and noexec volumes](native-libraries.md)
 
 ## All keys of a type

@@ -58,6 +58,7 @@ public final class DockslipCommand {
           SetupCommands.InitNodes.class,
           SetupCommands.CreateToken.class,
           SetupCommands.RenewCertificates.class,
+          SetupCommands.HelmValues.class,
           NodeCommands.Server.class,
           NodeCommands.Bootstrap.class,
           NodeCommands.MarkRestored.class,

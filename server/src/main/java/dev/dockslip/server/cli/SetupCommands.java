@@ -7,6 +7,7 @@ import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.security.TokenTable;
+import dev.dockslip.server.setup.ChartValues;
 import dev.dockslip.server.setup.SetupDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -228,6 +229,17 @@ final class SetupCommands {
     void run(SetupDirectory setup, PrintWriter output) throws IOException {
       setup.renewCertificates(outputDirectory, extraHostNames);
       output.println("Wrote the keys and certificates to " + outputDirectory);
+    }
+  }
+
+  @Command(
+      name = "helm-values",
+      description =
+          "Print the Helm chart's values, which include the nodes' keys and the admin token.")
+  static final class HelmValues extends SetupCommand {
+    @Override
+    void run(SetupDirectory setup, PrintWriter output) throws IOException {
+      output.println(ChartValues.formatValues(setup));
     }
   }
 }

@@ -38,9 +38,9 @@ import java.util.stream.IntStream;
  * </pre>
  */
 public final class SetupDirectory {
-  private static final String CA_CERTIFICATE = "ca.crt";
-  private static final String NODE_CERTIFICATE = "node.crt";
-  private static final String NODE_KEY = "node.key";
+  static final String CA_CERTIFICATE = "ca.crt";
+  static final String NODE_CERTIFICATE = "node.crt";
+  static final String NODE_KEY = "node.key";
 
   /** Enough to survive the loss of a zone, and few enough for every client to try at once. */
   private static final int MAX_SEED_COUNT = 6;
@@ -160,7 +160,7 @@ public final class SetupDirectory {
       throws IOException {
     CertificateAuthority authority = loadAuthority();
     PendingFiles files = new PendingFiles();
-    for (int nodeId : readAddresses().keySet()) {
+    for (int nodeId : listNodeIds()) {
       Path nodeDirectory = outputDirectory.toAbsolutePath().resolve("node-" + nodeId);
       List<String> hostNames = new ArrayList<>(readCertifiedHosts(nodeId));
       hostNames.addAll(extraHostNames);
@@ -268,7 +268,11 @@ public final class SetupDirectory {
     return addresses;
   }
 
-  private ServerConfiguration readNode(int nodeId) {
+  Set<Integer> listNodeIds() throws IOException {
+    return readAddresses().keySet();
+  }
+
+  ServerConfiguration readNode(int nodeId) {
     return ServerConfiguration.load(getNodeFile(nodeId), Map.of());
   }
 

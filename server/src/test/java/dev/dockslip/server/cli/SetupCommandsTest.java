@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -117,6 +118,28 @@ class SetupCommandsTest {
         .containsExactly("127.0.0.1:7402", "127.0.0.1:7405", "127.0.0.1:7408");
     assertThat(node.dataDirectory()).isEqualTo(Path.of("/var/lib/dockslip/node-4"));
     assertThat(NodeSecurity.load(node)).isNotNull();
+  }
+
+  @Test
+  void helmValuesHoldValidFilesOfEachNodeButNoAuthorityKey() throws IOException {
+    initThreeNodes();
+    runCommand("init-nodes", "--directory", directory, "dockslip-4.freight.svc/d").expectSuccess();
+
+    String values = runCommand("helm-values", "--directory", directory).expectSuccess();
+
+    assertThat(values)
+        .contains(
+            "{\"id\":4,\"host\":\"dockslip-4.freight.svc\",\"zone\":\"d\",\"founder\":false",
+            encodeFile("node-4/node.key"),
+            encodeFile("clients/admin.properties"))
+        .doesNotContain(encodeFile("authority/ca.key"));
+
+    Files.writeString(directory.resolve("node-2/node.crt"), "truncated");
+    runCommand("helm-values", "--directory", directory).expectError("node-2/node.crt");
+  }
+
+  private String encodeFile(String name) throws IOException {
+    return Base64.getEncoder().encodeToString(Files.readAllBytes(directory.resolve(name)));
   }
 
   @Test
