@@ -63,6 +63,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private final Backoff reconnectBackoff;
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private @Nullable Connection connection;
+  private @Nullable WriteCoalescer writes;
   private boolean ready;
   private boolean hasFailed;
   private boolean metadataRequested;
@@ -102,6 +103,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     if (connection == null) {
       silentTicks = 0;
       connection = network.connect(address, this);
+      writes = new WriteCoalescer(loop, connection);
       requestMetadata();
     }
   }
@@ -138,18 +140,23 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
   void send(Request request, Consumer<Response> callback) {
     pendingRequests.put(++lastRequestId, new PendingRequest(request, callback));
-    requireNonNull(connection, "link has no connection")
-        .send(FrameCodec.encode(new Frame(lastRequestId, request)));
+    byte[] frame = FrameCodec.encode(new Frame(lastRequestId, request));
+    if (request instanceof Request.Produce) {
+      getWrites().sendBatch(frame);
+    } else {
+      getWrites().sendNow(frame);
+    }
   }
 
   /** Forgets the unanswered requests to {@code partition}, so that late answers are ignored. */
   void abandonRequests(int partition) {
-    pendingRequests
-        .values()
-        .removeIf(
-            pending ->
-                pending.request() instanceof Request.ToPartition request
-                    && request.partition() == partition);
+    for (var requests = pendingRequests.values().iterator(); requests.hasNext(); ) {
+      if (requests.next().request() instanceof Request.ToPartition request
+          && request.partition() == partition) {
+        requests.remove();
+        endRequest(request);
+      }
+    }
   }
 
   /** Asks for metadata, unless there is no connection or such a request is unanswered. */
@@ -198,6 +205,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     } else if (frame.requestId() != Frame.NOTIFICATION_ID) {
       PendingRequest pending = pendingRequests.remove(frame.requestId());
       if (pending != null) {
+        endRequest(pending.request());
         pending.callback().accept(response);
       }
     } else if (response instanceof Response.Failure failure) {
@@ -229,6 +237,16 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       String tlsFailure = source.getTlsFailure();
       disconnect(
           tlsFailure == null ? "refused or closed the connection" : "failed in TLS: " + tlsFailure);
+    }
+  }
+
+  private WriteCoalescer getWrites() {
+    return requireNonNull(writes, "link has no connection");
+  }
+
+  private void endRequest(Request request) {
+    if (request instanceof Request.Produce) {
+      getWrites().onBatchEnded();
     }
   }
 
@@ -278,9 +296,11 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
   private void dropConnection() {
     if (connection != null) {
+      getWrites().flushFrames();
       connection.close();
     }
     connection = null;
+    writes = null;
     ready = false;
     metadataRequested = false;
     pendingRequests.clear();
