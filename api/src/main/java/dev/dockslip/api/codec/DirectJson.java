@@ -4,7 +4,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.ObjectMapper;
 
 /**
  * The fast path of a message's or an output's {@link JsonCodec}. It never reports an error: for
@@ -12,43 +11,17 @@ import tools.jackson.databind.ObjectMapper;
  * decides. See journal/direct-json.md.
  */
 final class DirectJson {
-  private final BoundedJsonFactory parsers;
   private final @Nullable DirectReader reader;
   private final DirectWriters.@Nullable Writer writer;
 
   DirectJson(Class<?> type) {
-    ObjectMapper mapper = Mappers.getMapper(Usage.MESSAGE);
-    JavaType javaType = mapper.constructType(type);
-    parsers = (BoundedJsonFactory) mapper.tokenStreamFactory();
+    JavaType javaType = Mappers.getMapper(Usage.MESSAGE).constructType(type);
     reader = callOrNull(() -> new DirectReaders().findRootReader(javaType));
     writer = callOrNull(() -> new DirectWriters().findWriter(javaType, Set.of()));
   }
 
   @Nullable Object tryDecode(byte[] bytes, CodecScope scope) {
-    if (reader == null) {
-      return null;
-    }
-    ReusableParser parser = scope.idleParser;
-    if (parser == null || bytes.length > BoundedJsonFactory.MAX_SHARING_DOCUMENT_BYTES) {
-      parser = parsers.createReusableParser(bytes.length);
-    } else {
-      scope.idleParser = null;
-    }
-    Object value;
-    try {
-      parser.setDocument(bytes);
-      parser.nextToken();
-      value = reader.readValue(parser);
-      value = parser.isAtEnd() ? value : null;
-    } catch (RuntimeException unusualJson) {
-      value = null;
-    }
-    if (value != null && parser.isReusable()) {
-      scope.idleParser = parser;
-    } else {
-      parser.close();
-    }
-    return value;
+    return reader == null ? null : JsonDocuments.tryRead(bytes, reader::readValue, scope);
   }
 
   /** {@code value} must be covered by its {@link Proof}. */
