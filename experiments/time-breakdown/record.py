@@ -67,7 +67,7 @@ def record_samples():
 def command_profilers(name, command):
     processes = [
         subprocess.Popen(["jcmd", str(pid), "JVMTI.agent_load", profiler_library,
-                          f'"{command},threads,collapsed,file={output_directory}/{name}-{pid}.txt"'], stdout=subprocess.DEVNULL)
+                          f'"{command},threads,ann,collapsed,file={output_directory}/{name}-{pid}.txt"'], stdout=subprocess.DEVNULL)
         for pid in list_node_pids() + ([bench.pid] if name == "cpu" else [])]
     for process in processes:
         process.wait()
