@@ -3,12 +3,19 @@ package dev.dockslip.benchmarks.fleet;
 import dev.dockslip.benchmarks.fleet.application.FleetEvent;
 import dev.dockslip.benchmarks.fleet.verify.FleetLedger;
 import dev.dockslip.benchmarks.workload.EventSource;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Encodes a workload's events, and enters each booking into the ledger. A key index is a slot. */
 record FleetEventSource(FleetWorkload workload, FleetLedger ledger) implements EventSource {
-  private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(FleetEvent.class);
+  /** The default pool of buffers is a queue, for which the senders would contend. */
+  private static final ObjectWriter WRITER =
+      JsonMapper.builder(
+              JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build())
+          .build()
+          .writerFor(FleetEvent.class);
 
   @Override
   public int getKeyCount() {

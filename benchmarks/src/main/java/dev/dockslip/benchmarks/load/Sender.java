@@ -21,6 +21,7 @@ final class Sender implements AutoCloseable {
   private final Violations violations;
   private final EventSubmitter submitter;
   private final BitSet ownKeyIndexes = new BitSet();
+  private final int[] keyIndexes = new int[64];
 
   /** Each key's unacknowledged events that make a call. Events behind them are not call-free. */
   private final AtomicIntegerArray openCallCounts;
@@ -46,12 +47,22 @@ final class Sender implements AutoCloseable {
       if (visitedCount == releasedCount) {
         LockSupport.parkNanos(IDLE_NANOS);
       }
-      for (; visitedCount < releasedCount; visitedCount++) {
-        int sequence = phase.firstSequence + visitedCount;
-        int keyIndex = source.getKeyIndex(sequence);
-        if (ownKeyIndexes.get(keyIndex)) {
-          sendEvent(phase, sequence, keyIndex);
-        }
+      while (visitedCount < releasedCount) {
+        int count = Math.min(keyIndexes.length, releasedCount - visitedCount);
+        sendOwnEvents(phase, phase.firstSequence + visitedCount, count);
+        visitedCount += count;
+      }
+    }
+  }
+
+  /** Draws all {@code count} keys first, so that the cache misses of the draws overlap. */
+  private void sendOwnEvents(Phase phase, int firstSequence, int count) {
+    for (int index = 0; index < count; index++) {
+      keyIndexes[index] = source.getKeyIndex(firstSequence + index);
+    }
+    for (int index = 0; index < count; index++) {
+      if (ownKeyIndexes.get(keyIndexes[index])) {
+        sendEvent(phase, firstSequence + index, keyIndexes[index]);
       }
     }
   }
