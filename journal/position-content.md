@@ -46,6 +46,10 @@ row writes rose from 64,275 to 80,160, log bytes by 3% and peer bytes by 8%; fsy
 per batch, so a batch of hundreds adds little more than 5 bytes per event. Keeping the latest checksums in the producer's row
 would save rows, but log them again in every entry. Throughput was not measured.
 
+Hashing JSON by value took 5% of the nodes' CPU time under NDJSON batches, more than the handler's own decoding. With the codecs' reused parser,
+cached hashes of names, and no `BigDecimal` for short numbers, a ping of 187 bytes takes 667 ns instead of 964 (one thread, alternating, on a busy machine).
+The values are unchanged. The rest is mostly Jackson's tokenizer.
+
 ## What cannot be done
 
 No bounded state verifies every partial resend: if n inputs leave fewer than n bits, two histories that differ
@@ -54,4 +58,4 @@ in one input share a state, and a resend of that input alone is correct for one 
 
 ## Tests
 
-`ReusedPositionTest`, `InputChecksumTest`, and three tests of `HttpApiTest`.
+`ReusedPositionTest`, `InputChecksumTest`, `JsonValueHashTest`, and three tests of `HttpApiTest`.
