@@ -43,7 +43,7 @@ Not covered: splits for added nodes or hot keys, slow nodes, spans, TLS, S3 and 
 | A broadcast created a deleted key again | wrong answer | reading | Fixed |
 | After a restore to an earlier time, resent inputs create an erased key again | documentation | reading | `restore` names those keys |
 | With 240 partitions, a resumed key's inbox drained at 30 to 60 inputs/s | availability | `bin/chaos poison` | Fixed: the background budget was divided among all leaders, also the idle ones. 488,692 inputs then ran in about 40 s |
-| In a batch with idempotency keys, a line that follows a duplicate or a conflict applies although an earlier line of its key was refused | order | reading; not reproduced | Not changed. The manual now states the exception |
+| In a batch with idempotency keys, a line that follows a duplicate or a conflict applies although an earlier line of its key was refused | order | reading; not reproduced | [Fixed later](http-api.md#batches-without-positions) |
 | `bin/package` failed twice, on Javadoc references | build | packaging | Fixed |
 
 A wrong guess: that the first failure of `poison` was only its own timeout, which measured speed instead of progress. With that corrected,

@@ -88,7 +88,10 @@ meanwhile, a client that knows the child would advance the parent's position pas
 | It stays unavailable, like a partition without a copy | The first behaviour. No producer can open then, so without an archive the whole cluster is lost |
 | Move the parent back too | Loses confirmed events of a partition whose majority is intact. An operator can still choose it, by restoring those nodes |
 | Serve the incomplete rows | A key could have its main row without its map or inbox |
-| **It starts without keys, and the plan and the loss report say so** | Chosen. The child decides, because a parent that acted on a delayed report could discard a good copy |
+| It starts without keys, and the plan and the loss report say so | The second behaviour, and a loss: a backup of the parent or a lost node can still have the keys, and they cannot be merged once the child has served |
+| Import them from an old copy of the parent | That copy is no leader and may lack the cutover's producer positions, while the running parent has already sent the keys' later emits and messages |
+| Refuse in the plan | The plan cannot tell whether the parent's log has the cutover without applying it, so it would also refuse children that the last batch completes |
+| **It waits until the operator supplies the keys or gives them up** | Chosen. The child decides, because a parent that acted on a delayed report could discard a good copy. The plan only refuses to replace an older copy of the parent |
 
 **Counting lost messages.** A gap in an outbox's positions includes the messages for the receiver's siblings. Each receiver now counts the
 positions that it has skipped, and the outbox repeats the last count in its batches, so the gap is exact. Repeatable messages were summed over

@@ -10,10 +10,16 @@ import java.util.Set;
  * @param lostNodeIds the members that need not respond. One that does is polled like any other
  * @param sourceNodeId a node whose diverged copies replace the running history, or 0
  * @param ignoresArchive whether to continue if the archive is newer than every copy, or unreachable
+ * @param acceptsEmptyPartitions whether a split's child whose copies all predate the split may
+ *     continue without its keys
  * @param clock confirms the clock of a sole survivor, and dates the new id ranges
  */
 public record RecoveryOptions(
-    Set<Integer> lostNodeIds, int sourceNodeId, boolean ignoresArchive, InstantSource clock) {
+    Set<Integer> lostNodeIds,
+    int sourceNodeId,
+    boolean ignoresArchive,
+    boolean acceptsEmptyPartitions,
+    InstantSource clock) {
   public RecoveryOptions {
     lostNodeIds = Set.copyOf(lostNodeIds);
     if (sourceNodeId < 0 || lostNodeIds.stream().anyMatch(id -> id < 1)) {
@@ -28,6 +34,7 @@ public record RecoveryOptions(
         lostNodeIds.stream().sorted().toList(),
         sourceNodeId,
         ignoresArchive,
+        acceptsEmptyPartitions,
         clock.millis(),
         planId);
   }

@@ -91,6 +91,9 @@ public final class Partition implements ReplicaListener {
   /** See {@link SplitHost#setCleanupIndex}. Unknown until this replica has led. */
   volatile long cleanupIndex = Long.MAX_VALUE;
 
+  /** See {@link SplitHost#setMissingKeys}. */
+  volatile boolean isMissingKeys;
+
   /** Set by the leader. */
   volatile long indivisibleBytes;
 
@@ -437,6 +440,11 @@ public final class Partition implements ReplicaListener {
   @Override
   public void onArchiveStatus(Response.ArchiveStatus status) {
     archiveStatus = status;
+  }
+
+  @Override
+  public boolean isMissingKeys() {
+    return isElected && isMissingKeys;
   }
 
   @Override

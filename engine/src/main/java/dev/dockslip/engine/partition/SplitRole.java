@@ -83,6 +83,7 @@ final class SplitRole implements SplitHost {
   }
 
   void close() {
+    partition.isMissingKeys = false;
     uncommittedMemory.close();
   }
 
@@ -137,6 +138,11 @@ final class SplitRole implements SplitHost {
     if (index != Long.MAX_VALUE) {
       engine.requestCheckpoint(index);
     }
+  }
+
+  @Override
+  public void setMissingKeys(boolean isMissingKeys) {
+    partition.isMissingKeys = isMissingKeys;
   }
 
   @Override

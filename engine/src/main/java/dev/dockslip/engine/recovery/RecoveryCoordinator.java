@@ -7,6 +7,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Message;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -104,7 +105,7 @@ public final class RecoveryCoordinator {
     return true;
   }
 
-  private void sendMessage(int nodeId, RecoveryMessage message) {
+  private void sendMessage(int nodeId, Message message) {
     replication.sendToNode(nodeId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, message)));
   }
 
@@ -223,6 +224,7 @@ public final class RecoveryCoordinator {
       Response.RecoveryPlan plan = planner.createPlan(clockErrors);
       if (plan.applied()) {
         applyPlan(plan, planner.getNextPlacement());
+        planner.listEmptyStarts().forEach(start -> sendMessage(start.getKey(), start.getValue()));
       }
       return plan;
     }

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.RecoveryMessage.CopyStatus;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Terms;
 import java.time.Instant;
@@ -129,9 +130,10 @@ final class RecoveryPlanner {
         silentIds,
         clockErrors,
         placement.partitions().stream()
-            .filter(group -> !isServing(group))
+            .filter(group -> !isServing(group) || awaitsActivation(group))
             .map(Placement.Partition::id)
             .toList(),
+        listKeylessLeaders().stream().map(held -> held.copy().group()).toList(),
         refusals);
   }
 
@@ -166,7 +168,77 @@ final class RecoveryPlanner {
                 .formatted(behindIds));
       }
     }
+    if (!request.acceptsEmptyPartitions()) {
+      stoppedPartitions.forEach(group -> checkParentCopies(group).ifPresent(refusals::add));
+      listKeylessLeaders().forEach(held -> refusals.add(describeMissingKeys(held.copy().group())));
+    }
     return refusals;
+  }
+
+  /** Refuses to replace an old copy of a parent, if that may be the last with a child's keys. */
+  private Optional<String> checkParentCopies(Placement.Partition child) {
+    Placement.Origin origin = child.origin();
+    NodeCopy source = sourcesByGroup.get(child.id());
+    NodeCopy parentSource = origin == null ? null : sourcesByGroup.get(origin.parentId());
+    if (origin == null
+        || parentSource == null
+        || (origin.pending() && child.replicas().contains(parentSource.nodeId()))
+        || (source != null && source.copy().lastChangeTime() != 0)
+        // A voter of the child has all batches but the last, which its copy of the parent keeps.
+        || listCopies(child).stream()
+            .anyMatch(
+                held ->
+                    held.nodeId() == parentSource.nodeId() && held.getLastEntry().index() > 0)) {
+      return Optional.empty();
+    }
+    List<Integer> olderIds =
+        listCopies(placement.getGroup(origin.parentId())).stream()
+            .filter(held -> held.getLastEntry().index() > 0)
+            .filter(held -> held.getLastChange().compareTo(parentSource.getLastChange()) < 0)
+            .map(NodeCopy::nodeId)
+            .toList();
+    return olderIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "no copy of partition %d has its keys, and the recovery would replace the older copies of its parent %d on nodes %s, which may have them. To continue from those, stop node %d and name it with --lost-nodes, which keeps its data; to continue from node %d, copy those nodes' directories and add --accept-empty-partitions"
+                .formatted(
+                    child.id(),
+                    origin.parentId(),
+                    olderIds,
+                    parentSource.nodeId(),
+                    parentSource.nodeId()));
+  }
+
+  private String describeMissingKeys(int childId) {
+    int parentId = requireNonNull(placement.getGroup(childId).origin()).parentId();
+    return "partition %d stays unavailable: its copies predate its split from partition %d, which no longer has its keys. To keep them, run 'dockslip restore', or start a node with a newer copy and add --source-node, or recover partition %d from a backup that predates the split. --accept-empty-partitions gives them up"
+        .formatted(childId, parentId, parentId);
+  }
+
+  /** Empty while there is a group to recover, since that may return the keys. */
+  private List<NodeCopy> listKeylessLeaders() {
+    return placement.partitions().stream()
+        .flatMap(group -> listCopies(group).stream())
+        .filter(held -> sourcesByGroup.isEmpty() && held.copy().status() == CopyStatus.MISSING_KEYS)
+        .toList();
+  }
+
+  /** Returns, with their nodes' ids, the messages that start the children without keys. */
+  List<Map.Entry<Integer, SplitMessage>> listEmptyStarts() {
+    return listKeylessLeaders().stream()
+        .map(
+            held ->
+                Map.<Integer, SplitMessage>entry(
+                    held.nodeId(),
+                    new SplitMessage.AcceptEmptyStart(
+                        held.copy().group(), held.getLastEntry().term())))
+        .toList();
+  }
+
+  private boolean awaitsActivation(Placement.Partition group) {
+    return group.origin() != null
+        && !group.isPending()
+        && listCopies(group).stream().allMatch(held -> held.copy().lastChangeTime() == 0);
   }
 
   private List<NodeCopy> listCopies(Placement.Partition group) {
@@ -351,6 +423,7 @@ final class RecoveryPlanner {
   private long computePlanId() {
     ByteWriter writer =
         new ByteWriter().writeLong(placement.timelineId()).writeBoolean(sourcesByGroup.isEmpty());
+    listKeylessLeaders().forEach(held -> writer.writeInt(held.copy().group()));
     for (Placement.Partition group : stoppedPartitions) {
       writer.writeInt(group.id());
       findChosenCopy(group).map(List::of).orElseGet(() -> listCopies(group)).stream()

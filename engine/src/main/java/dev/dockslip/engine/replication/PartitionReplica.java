@@ -388,7 +388,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     } else if (archiveCheck.isBehindArchive()) {
       status = RecoveryMessage.CopyStatus.BEHIND_ARCHIVE;
     } else if (announcedTerm != 0 && hasClockBounds) {
-      status = RecoveryMessage.CopyStatus.SERVING;
+      status =
+          listener.isMissingKeys()
+              ? RecoveryMessage.CopyStatus.MISSING_KEYS
+              : RecoveryMessage.CopyStatus.SERVING;
     }
     return readSummary().createMessage(partition.id(), status, listVoters());
   }
@@ -406,8 +409,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     scheduleFlush();
   }
 
-  /** Returns why this replica leads a group that regrows, but takes no input, or else null. */
+  /** Returns why this replica leads a recovered group, but takes no input, or else null. */
   @Nullable String findRegrowthWait() {
+    if (listener.isMissingKeys()) {
+      return "the recovered copy predates the partition's split, and the parent no longer has its keys; 'dockslip recover' lists the options";
+    }
     if (announcedTerm == 0 || hasClockBounds || partition.id() == Placement.CONTROL_GROUP_ID) {
       return null;
     }

@@ -63,6 +63,13 @@ public interface ReplicaListener {
     return false;
   }
 
+  /**
+   * Returns whether the leader is a split's child that waits for an operator to give up its keys.
+   */
+  default boolean isMissingKeys() {
+    return false;
+  }
+
   /** Delivers the state of the uploads to the leader, every heartbeat interval. */
   default void onArchiveStatus(Response.ArchiveStatus status) {}
 }

@@ -47,6 +47,7 @@ final class RangeImport {
   private int requesterId;
 
   private boolean hasAnswered;
+  private boolean isEmptyStartAccepted;
 
   RangeImport(SplitHost host, Journal journal, RowCache rows, Placement.Origin origin) {
     this.host = host;
@@ -81,6 +82,9 @@ final class RangeImport {
       return false;
     }
     if (batch.number() == 0) {
+      if (order > 0) {
+        host.setMissingKeys(false);
+      }
       startDeletionIfNeeded(batch.attempt());
       return false;
     }
@@ -102,9 +106,14 @@ final class RangeImport {
     return batch.isLast();
   }
 
+  void acceptEmptyStart(long term) {
+    isEmptyStartAccepted |= term == host.getTerm();
+  }
+
   /**
-   * Deletes an incomplete copy, and activates the child on a later repetition of {@code start}.
-   * Returns whether it has done the latter. The child decides, because its query may be outdated.
+   * If an operator has accepted that, deletes an incomplete copy, and activates the child on a
+   * later repetition of {@code start}. Returns whether it has done the latter. The child decides,
+   * because its query may be outdated.
    */
   boolean handleEmptyStart(SplitMessage.EmptyStart start) {
     boolean awaitsLastBatch =
@@ -112,6 +121,11 @@ final class RangeImport {
             && progress.attempt().equals(start.copyAttempt())
             && progress.batchCount() == start.copyBatchCount();
     if (!isRecovered || progress.isActive() || awaitsLastBatch) {
+      return false;
+    }
+    // A backup, the archive or a lost node may have the keys, and could not be merged afterwards.
+    host.setMissingKeys(!isEmptyStartAccepted);
+    if (!isEmptyStartAccepted) {
       return false;
     }
     startDeletionIfNeeded(start.attempt());

@@ -39,6 +39,9 @@ public interface SplitHost {
    */
   void setCleanupIndex(long index);
 
+  /** Reports whether this child waits for {@link SplitMessage.AcceptEmptyStart}. */
+  void setMissingKeys(boolean isMissingKeys);
+
   /** Sends {@code message} to a node, which may be this one. It may be lost. */
   void sendMessage(int nodeId, SplitMessage message);
 

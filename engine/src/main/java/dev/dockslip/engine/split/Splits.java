@@ -149,6 +149,8 @@ public final class Splits {
           host.restart();
         }
       }
+      case SplitMessage.AcceptEmptyStart acceptance when rangeImport != null ->
+          rangeImport.acceptEmptyStart(acceptance.term());
       case SplitMessage.CutoverQuery query ->
           answers.add(() -> answerCutoverQuery(nodeId, query.childId()));
       case SplitMessage.Progress progress -> handleProgress(nodeId, progress);

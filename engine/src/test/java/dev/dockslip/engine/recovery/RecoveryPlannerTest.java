@@ -36,7 +36,13 @@ class RecoveryPlannerTest {
             List.of(1));
     return new RecoveryPlanner(
             PLACEMENT,
-            new Request.Recover(List.of(), 0, /* ignoresArchive= */ false, 0, 0),
+            new Request.Recover(
+                List.of(),
+                0,
+                /* ignoresArchive= */ false,
+                /* acceptsEmptyPartitions= */ false,
+                0,
+                0),
             Map.of(1, new RecoveryMessage.NodeState(0, 0, 0, 1, 0, 0, List.of(copy))),
             new ArchiveState(Placement.FOUNDING_TIMELINE_ID, Map.of(), null),
             new SplittableRandom(1))

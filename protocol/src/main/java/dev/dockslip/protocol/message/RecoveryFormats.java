@@ -120,6 +120,7 @@ final class RecoveryFormats {
     writer
         .writeVarint(request.sourceNodeId())
         .writeBoolean(request.ignoresArchive())
+        .writeBoolean(request.acceptsEmptyPartitions())
         .writeLong(request.wallClockMillis())
         .writeLong(request.planId());
   }
@@ -128,6 +129,7 @@ final class RecoveryFormats {
     return new Request.Recover(
         PlacementFormat.readNodeIds(reader),
         reader.readVarintAsInt(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readLong(),
         reader.readLong());
@@ -145,6 +147,7 @@ final class RecoveryFormats {
             plan.clockErrors(),
             (error, target) -> target.writeVarint(error.nodeId()).writeLong(error.offsetMillis()))
         .writeList(plan.waitingPartitions(), (partition, target) -> target.writeVarint(partition))
+        .writeList(plan.keylessPartitions(), (partition, target) -> target.writeVarint(partition))
         .writeList(plan.refusals(), (refusal, target) -> target.writeString(refusal));
   }
 
@@ -157,6 +160,7 @@ final class RecoveryFormats {
         PlacementFormat.readNodeIds(reader),
         reader.readList(
             source -> new Response.ClockError(source.readVarintAsInt(), source.readLong())),
+        reader.readList(ByteReader::readVarintAsInt),
         reader.readList(ByteReader::readVarintAsInt),
         reader.readList(ByteReader::readString));
   }

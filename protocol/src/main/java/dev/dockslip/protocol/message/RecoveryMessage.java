@@ -50,7 +50,9 @@ public sealed interface RecoveryMessage extends Message {
     /** It may be old, or is no replica any more, and does not vote. */
     NOT_VOTING,
     /** It is closed, and holds changes that the group's history may lack. */
-    DIVERGED
+    DIVERGED,
+    /** It leads a split's child whose keys neither it nor the parent has, and takes no input. */
+    MISSING_KEYS
   }
 
   /**

@@ -547,6 +547,7 @@ public sealed interface Request extends Message {
    * @param lostNodeIds the members that need not respond
    * @param sourceNodeId a node whose diverged copies replace the running history, or 0
    * @param ignoresArchive whether to continue if the archive is newer or unreachable
+   * @param acceptsEmptyPartitions whether a split's child may continue without its keys
    * @param wallClockMillis the operator's clock
    * @param planId applies the plan if it has this id. No plan has id 0
    */
@@ -554,6 +555,7 @@ public sealed interface Request extends Message {
       List<Integer> lostNodeIds,
       int sourceNodeId,
       boolean ignoresArchive,
+      boolean acceptsEmptyPartitions,
       long wallClockMillis,
       long planId)
       implements Request {}

@@ -471,6 +471,7 @@ public sealed interface Response extends Message {
    * @param refoundsControlGroup false if there is nothing to recover
    * @param clockErrors the nodes whose clocks disagree with the operator's
    * @param waitingPartitions those that took no input at the poll
+   * @param keylessPartitions the recovered children of splits that wait because they have no keys
    * @param refusals why the plan cannot be applied
    */
   record RecoveryPlan(
@@ -481,6 +482,7 @@ public sealed interface Response extends Message {
       List<Integer> silentNodeIds,
       List<ClockError> clockErrors,
       List<Integer> waitingPartitions,
+      List<Integer> keylessPartitions,
       List<String> refusals)
       implements Response {}
 

@@ -103,7 +103,15 @@ final class SplitFormats {
               210,
               SplitMessage.EmptyStart.class,
               SplitFormats::writeEmptyStart,
-              SplitFormats::readEmptyStart));
+              SplitFormats::readEmptyStart),
+          new MessageFormat<>(
+              211,
+              SplitMessage.AcceptEmptyStart.class,
+              (acceptance, writer) ->
+                  writer.writeVarint(acceptance.targetId()).writeVarint(acceptance.term()),
+              reader ->
+                  new SplitMessage.AcceptEmptyStart(
+                      reader.readVarintAsInt(), reader.readVarint())));
 
   private SplitFormats() {}
 

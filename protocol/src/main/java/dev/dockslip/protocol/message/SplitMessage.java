@@ -65,7 +65,8 @@ public sealed interface SplitMessage extends Message {
   record CutoverQuery(int targetId, int childId) implements SplitMessage {}
 
   /**
-   * Activates a child without keys, unless the parent's last batch can still complete its copy.
+   * Activates a child without keys after {@link AcceptEmptyStart}, unless the parent's last batch
+   * can still complete its copy.
    *
    * @param attempt exceeds that of the copy
    * @param copyAttempt with {@code copyBatchCount}, what the last batch continues. {@link
@@ -81,6 +82,9 @@ public sealed interface SplitMessage extends Message {
       long letterCount,
       byte[] changes)
       implements SplitMessage {}
+
+  /** Tells the child's leader of {@code term} that an operator has given up the child's keys. */
+  record AcceptEmptyStart(int targetId, long term) implements SplitMessage {}
 
   /** Asks the parent's leader for {@link Holds}. */
   record HoldQuery(int targetId, int childId) implements SplitMessage {}

@@ -45,6 +45,12 @@ final class RecoverCommand extends AdminCommand {
       description = "Continue although the archive is newer than every copy, or cannot be read.")
   boolean ignoresArchive;
 
+  @Option(
+      names = "--accept-empty-partitions",
+      description =
+          "Start a partition without its keys if all its copies predate the split that created it, and its parent no longer has them.")
+  boolean acceptsEmptyPartitions;
+
   @Option(names = "--yes", description = "Apply the plan.")
   boolean isConfirmed;
 
@@ -57,7 +63,8 @@ final class RecoverCommand extends AdminCommand {
   @Override
   void execute(DockslipClient client) {
     RecoveryOptions options =
-        new RecoveryOptions(lostIds, sourceId, ignoresArchive, InstantSource.system());
+        new RecoveryOptions(
+            lostIds, sourceId, ignoresArchive, acceptsEmptyPartitions, InstantSource.system());
     Response.RecoveryPlan plan = client.getClusterAdmin().recover(options, /* planId= */ 0).join();
     List<String> lines = describePlan(plan);
     if (!plan.refusals().isEmpty()) {
@@ -89,7 +96,11 @@ final class RecoverCommand extends AdminCommand {
   private @Nullable String waitUntilServing(DockslipClient client, Response.RecoveryPlan applied) {
     RecoveryOptions options =
         new RecoveryOptions(
-            lostIds, /* sourceNodeId= */ 0, /* ignoresArchive= */ true, InstantSource.system());
+            lostIds,
+            /* sourceNodeId= */ 0,
+            /* ignoresArchive= */ true,
+            acceptsEmptyPartitions,
+            InstantSource.system());
     List<Integer> sourcelessIds = listPartitions(applied, /* hasSource= */ false);
     long deadline = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     while (true) {
@@ -106,6 +117,12 @@ final class RecoverCommand extends AdminCommand {
       if (!listPartitions(current, /* hasSource= */ true).isEmpty()) {
         return "a node has stopped during the recovery of partitions %s; start it, and run the command again"
             .formatted(waitingIds);
+      }
+      if (!current.keylessPartitions().isEmpty()) {
+        if (!current.refusals().isEmpty()) {
+          return String.join(". ", current.refusals());
+        }
+        client.getClusterAdmin().recover(options, current.id()).join();
       }
       if (System.nanoTime() - deadline >= 0) {
         return "the recovery continues, but partitions %s do not serve after %d s; 'dockslip status' names the reason"
@@ -138,10 +155,13 @@ final class RecoverCommand extends AdminCommand {
       lines.add("Nodes " + plan.silentNodeIds() + " do not respond.");
     }
     plan.partitions().forEach(recovery -> lines.add(describePartition(recovery)));
+    if (!plan.keylessPartitions().isEmpty()) {
+      lines.add("Partitions " + plan.keylessPartitions() + " have none of their keys.");
+    }
     if (plan.refoundsControlGroup()) {
       lines.add(
           "The control group is founded again in a new timeline. All other partitions are unchanged.");
-    } else if (plan.partitions().isEmpty()) {
+    } else if (plan.partitions().isEmpty() && plan.keylessPartitions().isEmpty()) {
       lines.add(
           "Every partition and the control group has an intact majority, so there is nothing to recover.");
     }
@@ -154,7 +174,7 @@ final class RecoverCommand extends AdminCommand {
       line.append(" stays unavailable, because no node has a copy.");
     } else if (recovery.lastEntryTime() == 0) {
       line.append(
-          " continues from node %d, which has none of its keys. If a split has created it, it gets the keys that its parent still has; all others are lost."
+          " continues from node %d, which has none of its keys. If a split has created it, it gets its keys from its parent. If that has given them away, it stays unavailable without --accept-empty-partitions."
               .formatted(recovery.sourceNodeId()));
     } else {
       line.append(

@@ -116,7 +116,11 @@ public final class LocalCluster implements AutoCloseable {
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
       RecoveryOptions options =
           new RecoveryOptions(
-              Set.of(), /* sourceNodeId= */ 0, /* ignoresArchive= */ false, InstantSource.system());
+              Set.of(),
+              /* sourceNodeId= */ 0,
+              /* ignoresArchive= */ false,
+              /* acceptsEmptyPartitions= */ false,
+              InstantSource.system());
       try (DockslipClient client =
           DockslipClient.connect(
               getClientAddresses(), ClientSettings.DEFAULTS.withRequestTimeout(START_TIMEOUT))) {

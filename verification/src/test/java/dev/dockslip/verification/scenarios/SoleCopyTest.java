@@ -170,7 +170,12 @@ class SoleCopyTest extends RecoveryScenario {
     startSoleCopy();
     Request.Recover request =
         new Request.Recover(
-            List.of(), 0, false, getTrueTime().toEpochMilli(), createOperator().createPlan().id());
+            List.of(),
+            0,
+            false,
+            false,
+            getTrueTime().toEpochMilli(),
+            createOperator().createPlan().id());
     List<RawConnection> connections =
         List.of(
             new RawConnection(cluster, getNode(1)),

@@ -113,10 +113,60 @@ final class SplitFaultTest extends SplitScenario {
   }
 
   @Test
-  void childWhoseCopiesPredateItsSplitStartsWithoutKeys() {
+  void childWhoseCopiesPredateItsSplitWaitsUntilItsParentHasItsKeysAgain() {
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    restoreNodes(copies, 1, 2, 3);
+
+    Response.RecoveryPlan plan = createOperator().recover();
+    assertThat(plan.applied()).as("%s is applied", plan).isFalse();
+    assertThat(plan.keylessPartitions()).containsExactly(CHILD);
+    assertThat(plan.waitingPartitions()).containsExactly(CHILD);
+    assertThat(plan.refusals()).singleElement().asString().contains("--accept-empty-partitions");
+    assertThat(describeWaits(cluster.findLeader(CHILD).orElseThrow().getId()))
+        .contains("predates the partition's split");
+
+    restoreNodes(copies, 4, 5, 6);
+    assertKeysContinue();
+  }
+
+  @Test
+  void childWithoutKeysContinuesFromALostNodeThatReturns() {
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    runFor(Duration.ofMillis(100));
+    getNode(3).losePower();
+    restoreNodes(copies, 1, 2);
+    assertThat(createOperator(3).createPlan().keylessPartitions()).containsExactly(CHILD);
+
+    startNodes(3);
+    applyRecovery(createOperator().setSourceNode(3));
+
+    assertKeysContinue();
+    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+  }
+
+  @Test
+  void recoveryDoesNotReplaceTheLastCopyOfAParentThatHasItsChildsKeys() {
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    stopAllNodes();
+    clearNodes(6);
+    startCopies(copies, 1, 2, 3, 4);
+    startNodes(5, 6);
+
+    Response.RecoveryPlan plan = createOperator().recover();
+    assertThat(plan.applied()).as("%s is applied", plan).isFalse();
+    assertThat(plan.refusals()).singleElement().asString().contains("nodes [4]", "stop node 5");
+
+    getNode(5).losePower();
+    recoverCluster(5);
+    assertKeysContinue();
+  }
+
+  @Test
+  void childWhoseCopiesPredateItsSplitStartsWithoutKeysOnceThatIsAccepted() {
     List<NodeStorage> copies = copyStoragesDuringSplit();
     startCopies(copies, 1, 2, 3);
     Response.RecoveryPlan plan = recoverCluster();
+    applyRecovery(createOperator().acceptEmptyPartitions());
     client = connectClient(new SimulatedClient(cluster, "later-client"));
 
     assertThat(plan.partitions())

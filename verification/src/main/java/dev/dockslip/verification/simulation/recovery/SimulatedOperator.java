@@ -27,6 +27,7 @@ public final class SimulatedOperator {
   private Set<Integer> lostIds = Set.of();
   private int sourceId;
   private boolean ignoresArchive;
+  private boolean acceptsEmptyPartitions;
   private Duration clockOffset = Duration.ZERO;
 
   public SimulatedOperator(SimulatedCluster cluster) {
@@ -49,6 +50,11 @@ public final class SimulatedOperator {
     return this;
   }
 
+  public SimulatedOperator acceptEmptyPartitions() {
+    acceptsEmptyPartitions = true;
+    return this;
+  }
+
   /** Sets the operator's clock {@code offset} ahead of the true time. */
   public SimulatedOperator setClockOffset(Duration offset) {
     clockOffset = offset;
@@ -67,6 +73,7 @@ public final class SimulatedOperator {
             lostIds,
             sourceId,
             ignoresArchive,
+            acceptsEmptyPartitions,
             () -> Instant.EPOCH.plusNanos(simulator.getEpochNanos()).plus(clockOffset));
     return runCommand(client -> client.getClusterAdmin().recover(options, planId));
   }
