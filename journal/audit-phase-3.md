@@ -41,7 +41,7 @@ Not covered: splits for added nodes or hot keys, slow nodes, spans, TLS, S3 and 
 | A subscription that was created again read parent and child out of order | wrong answer | reading | Likewise |
 | The HTTP example could leave a child's emits held, after a crash or a page of erased emits | stall | reading | Fixed in the example and the manual |
 | A broadcast created a deleted key again | wrong answer | reading | Fixed |
-| After a restore to an earlier time, resent inputs create an erased key again | documentation | reading | `restore` names those keys |
+| After a restore to an earlier time, resent inputs create an erased key again | wrong answer | reading | [Fixed later](erasure.md#splits-and-restores) |
 | With 240 partitions, a resumed key's inbox drained at 30 to 60 inputs/s | availability | `bin/chaos poison` | Fixed: the background budget was divided among all leaders, also the idle ones. 488,692 inputs then ran in about 40 s |
 | In a batch with idempotency keys, a line that follows a duplicate or a conflict applies although an earlier line of its key was refused | order | reading; not reproduced | [Fixed later](http-api.md#batches-without-positions) |
 | `bin/package` failed twice, on Javadoc references | build | packaging | Fixed |

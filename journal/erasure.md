@@ -42,8 +42,17 @@ No rule relates two partitions. The price is that an abandoned command may miss 
 
 Comparing times instead of log indexes was wrong on paper: an ancestor can finish after the owner's last entry, and a restore at the latest point would then erase a key that was created again.
 
-Review found that a restore rewinds the producers, whose resent inputs create the key again. Dropping those would need each producer's position at the erasure, for
-sources that may not resend the same events, so `restore` only names the keys.
+Review found that a restore rewinds the producers, whose resent inputs created the key again.
+
+| option | verdict |
+| --- | --- |
+| `restore` names the keys, and the operator erases them once more | The first behaviour. The data was readable meanwhile, and its calls were made again |
+| Store each producer's position with the erasure, and drop up to it | Writes every producer per erasure, misses idempotency keys, and drops new events of a source that reuses the lost positions |
+| Keep the key paused until the resend has ended | Nobody knows when it has, and later inputs would be deleted too |
+| **The restore reads the key's inputs from the lost log, and stores a digest of each** | Exact, and costs an erasure nothing. A restore with later erasures reads the log up to the last one |
+
+A message that another key's handler sends when it runs again cannot be recognized. It has a new position and can have a new payload, and an equal payload
+can as well be a new message. It is delivered, since dropping it could lose an input, and its content is the sender's data, which was not erased.
 
 **"No rule relates two partitions" was wrong across timelines.** After a restore to a time before a split, the parent erases the key. A second restore, back to the first
 timeline, then read only the child's erasures, and the key returned. A partition now also repeats its ancestors' erasures of later timelines.

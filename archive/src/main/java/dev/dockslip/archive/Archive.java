@@ -184,12 +184,18 @@ public final class Archive {
   /** Lists the streams of all partitions of a timeline, including those of split children. */
   public List<ArchiveStream> listStreams(long timelineId) throws IOException {
     List<ArchiveStream> streams = new ArrayList<>();
-    for (String name : store.listDirectories(getName("", timelineId) + "/")) {
-      if (name.matches("[0-9]{1,9}")) {
-        streams.addAll(listStreams(timelineId, Integer.parseInt(name)));
-      }
+    for (int partition : listPartitionIds(timelineId)) {
+      streams.addAll(listStreams(timelineId, partition));
     }
     return streams;
+  }
+
+  /** Lists the partitions that have objects in {@code timelineId}. */
+  public List<Integer> listPartitionIds(long timelineId) throws IOException {
+    return store.listDirectories(getName("", timelineId) + "/").stream()
+        .filter(name -> name.matches("[0-9]{1,9}"))
+        .map(Integer::parseInt)
+        .toList();
   }
 
   /** Lists the streams of one partition, one per recovery. */

@@ -3,6 +3,7 @@ package dev.dockslip.server;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.restore.LaterErasures;
 import dev.dockslip.archive.restore.NodeRestore;
 import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
@@ -166,7 +167,9 @@ public final class ClusterRestore implements AutoCloseable {
       Archive source = openSource(plan);
       Set<String> keys = new TreeSet<>();
       for (PartitionPlan partition : plan.partitions()) {
-        plan.listLaterErasures(source, partition).forEach(keyId -> keys.add(keyId.toString()));
+        new LaterErasures(plan, partition, source)
+            .getKeys()
+            .forEach(keyId -> keys.add(keyId.toString()));
       }
       return List.copyOf(keys);
     } catch (IOException exception) {

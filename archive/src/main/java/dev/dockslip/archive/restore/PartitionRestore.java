@@ -25,6 +25,7 @@ final class PartitionRestore {
   private final PartitionReader reader;
   private final long maxDirtyBytes;
   private final Archive source;
+  private final Executor readExecutor;
 
   PartitionRestore(
       RestorePlan plan,
@@ -36,6 +37,7 @@ final class PartitionRestore {
     this.partition = partition;
     this.maxDirtyBytes = maxDirtyBytes;
     this.source = source;
+    this.readExecutor = readExecutor;
     reader = new PartitionReader(plan, partition, source, readExecutor);
   }
 
@@ -43,9 +45,16 @@ final class PartitionRestore {
   Checkpoint restoreRows(StateStore stateStore) throws IOException {
     try (PartitionStore store = installCheckpoint(stateStore)) {
       RowCache rows = new RowCache(store, 2 * maxDirtyBytes, KeyId::isMainRowKey);
-      applyLog(store, rows);
+      Checkpoint applied = applyLog(store, rows);
       reader.checkSummary(PartitionSummary.loadFrom(rows));
-      for (KeyId keyId : plan.listLaterErasures(source, partition)) {
+      LaterErasures erasures = new LaterErasures(plan, partition, source);
+      erasures.readInputs(
+          readExecutor,
+          rowKey -> {
+            rows.put(rowKey, RowWriter.EMPTY_VALUE);
+            writeCheckpointIfFull(applied, store, rows);
+          });
+      for (KeyId keyId : erasures.getKeys()) {
         rows.put(
             new ErasureRequest(keyId, ErasureRequest.RESTORED_COMMAND_ID).createRowKey(),
             RowWriter.EMPTY_VALUE);
@@ -66,18 +75,23 @@ final class PartitionRestore {
     }
   }
 
-  private void applyLog(PartitionStore store, RowCache rows) throws IOException {
+  private Checkpoint applyLog(PartitionStore store, RowCache rows) throws IOException {
     AtomicReference<Checkpoint> applied = new AtomicReference<>(store.getCheckpoint());
     reader.readEntries(
         entry ->
             applyEntry(
                 entry, applied.updateAndGet(previous -> previous.advanceTo(entry)), store, rows));
+    return applied.get();
   }
 
   private void applyEntry(Entry entry, Checkpoint applied, PartitionStore store, RowCache rows) {
     if (entry.type() == Entry.Type.COMMAND) {
       new DecodedEntry(entry.payload()).applyTo(rows);
     }
+    writeCheckpointIfFull(applied, store, rows);
+  }
+
+  private void writeCheckpointIfFull(Checkpoint applied, PartitionStore store, RowCache rows) {
     if (rows.getActiveBytes() >= maxDirtyBytes || rows.hasManyTombstones()) {
       store.writeCheckpoint(applied, rows.freezeChanges());
       rows.releaseFrozenChanges();

@@ -2,11 +2,8 @@ package dev.dockslip.archive.restore;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
-import dev.dockslip.archive.ArchiveStream;
-import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.PartitionSummary;
-import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -122,42 +119,6 @@ public record RestorePlan(
     for (CompletableFuture<PartitionSummary> result : results) {
       var _ = ReadAhead.awaitResult(result);
     }
-  }
-
-  /** Returns the keys that {@code partition} has erased after the cut, in any later history. */
-  public List<KeyId> listLaterErasures(Archive archive, PartitionPlan partition)
-      throws IOException {
-    List<KeyId> keyIds = new ArrayList<>();
-    for (long id : archive.listTimelineIds()) {
-      for (ArchiveStream stream : listErasingStreams(archive, id, partition.partition())) {
-        int order =
-            id > source.id() ? 1 : Integer.compare(stream.getRecoveryId(), partition.recoveryId());
-        for (ErasureLedger.Item item : stream.getErasures().listItems()) {
-          if (order > 0 || (order == 0 && item.index() > partition.point().entry().index())) {
-            keyIds.addAll(stream.getErasures().readKeys(item));
-          }
-        }
-      }
-    }
-    return keyIds;
-  }
-
-  /**
-   * A later timeline may lack the split that has created {@code partitionId}. An ancestor has then
-   * erased its keys.
-   */
-  private List<ArchiveStream> listErasingStreams(Archive archive, long id, int partitionId)
-      throws IOException {
-    List<ArchiveStream> streams = new ArrayList<>();
-    if (id >= source.id()) {
-      streams.addAll(archive.listStreams(id, partitionId));
-    }
-    for (PartitionPlan parent : partitions) {
-      if (id > source.id() && parent.point().summary().getChildren().containsKey(partitionId)) {
-        streams.addAll(listErasingStreams(archive, id, parent.partition()));
-      }
-    }
-    return streams;
   }
 
   void save(Archive archive) throws IOException {

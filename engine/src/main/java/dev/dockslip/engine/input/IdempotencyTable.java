@@ -125,6 +125,21 @@ public final class IdempotencyTable implements InputOutcomes {
     addWaiter(new WaitKey(keyId, event.producerId()), requireNonNull(submitter));
   }
 
+  /**
+   * Answers the event being admitted, one of the {@link ErasedInputs}, and remembers it without its
+   * key's name.
+   */
+  void reportErased(KeyId keyId, Trigger.Event event) {
+    InputResult result = ErasedInputs.createResult(event);
+    hasErasedRows = true;
+    journal.put(
+        createErasedKey(getToday(), keyId, event.producerId()),
+        encodeResult(event, result, /* invocationId= */ 0));
+    context.respondAfterCommit(
+        requireNonNull(submitter).caller(),
+        new Response.Submitted(result.status(), result.detail()));
+  }
+
   @Override
   public void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId) {
     if (!isUsedByOtherEvent(keyId, event, invocationId)) {
@@ -379,13 +394,16 @@ public final class IdempotencyTable implements InputOutcomes {
   private void putResult(
       long day, KeyId keyId, Trigger.Event event, InputResult result, long invocationId) {
     journal.put(
-        createKey(day, keyId, event.producerId()),
-        new ByteWriter()
-            .writeLong(hashPayload(event.payload()))
-            .writeEnum(result.status())
-            .writeBytes(result.detail())
-            .writeVarint(invocationId)
-            .toByteArray());
+        createKey(day, keyId, event.producerId()), encodeResult(event, result, invocationId));
+  }
+
+  private static byte[] encodeResult(Trigger.Event event, InputResult result, long invocationId) {
+    return new ByteWriter()
+        .writeLong(hashPayload(event.payload()))
+        .writeEnum(result.status())
+        .writeBytes(result.detail())
+        .writeVarint(invocationId)
+        .toByteArray();
   }
 
   private void initializeFirstDay() {

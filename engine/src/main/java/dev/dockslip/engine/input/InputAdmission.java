@@ -54,6 +54,7 @@ public final class InputAdmission {
   private final QueuedArrivals arrivals;
   private final CreditIssuer credits;
   private final BatchResponses responses;
+  private final ErasedInputs erasedInputs;
   private long queuedBytes;
 
   /** How many of the next inputs have their rows in the CPU cache. */
@@ -86,6 +87,7 @@ public final class InputAdmission {
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
     responses = new BatchResponses(context);
+    erasedInputs = new ErasedInputs(context.journal());
     credits =
         new CreditIssuer(context.settings().maxQueuedInputBytes(), context.clock().getNanoTime());
   }
@@ -176,6 +178,10 @@ public final class InputAdmission {
             input.payload(),
             input.traceContext(),
             input.position() <= batch.lastLegacyPosition());
+    if (erasedInputs.removeInput(keyId, event)) {
+      producers.reportErased(keyId, event);
+      return null;
+    }
     if ((inboxQuota.isFull(row) || producers.hasRefusedInBatch(keyId))
         && batch.allowsRefusedInputs()) {
       producers.reportRefused(keyId, event);
@@ -262,6 +268,10 @@ public final class InputAdmission {
       return null;
     }
     recordLatencyAfterCommit(request);
+    if (event != null && erasedInputs.removeInput(row.id, event)) {
+      idempotencyKeys.reportErased(row.id, event);
+      return null;
+    }
     return event == null ? null : startEvent(row, event, request, submission.submitNanos());
   }
 

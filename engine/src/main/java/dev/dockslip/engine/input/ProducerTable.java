@@ -324,6 +324,11 @@ public final class ProducerTable implements InputOutcomes {
         new InputResult(event.position(), InputResult.Status.REFUSED, RowWriter.EMPTY_VALUE));
   }
 
+  /** Reports that the input being admitted is one of the {@link ErasedInputs}. */
+  void reportErased(KeyId keyId, Trigger.Event event) {
+    reportInBatch(keyId, event, ErasedInputs.createResult(event));
+  }
+
   @Override
   public void reportRedriven(KeyId keyId, Trigger.Event event, long invocationId) {
     if (hasStoredResult(event)) {

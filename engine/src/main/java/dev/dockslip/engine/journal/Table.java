@@ -93,7 +93,12 @@ public enum Table {
   /**
    * Day, the key's hash, a digest of the rest: an {@link #IDEMPOTENCY_KEY} row of an erased key.
    */
-  ERASED_IDEMPOTENCY_KEY(83, Owner.TIMED_HASH);
+  ERASED_IDEMPOTENCY_KEY(83, Owner.TIMED_HASH),
+  /**
+   * The key's hash, a digest: an input that the key had consumed before its erasure, and that a
+   * restore has lost.
+   */
+  ERASED_INPUT(84, Owner.HASH);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {
@@ -103,6 +108,8 @@ public enum Table {
     TIMED_KEY,
     /** The key whose hash follows a day in the row key. */
     TIMED_HASH,
+    /** The key whose hash is the row key's first field. */
+    HASH,
     /** A key that is derived from the row's value, or from another row. */
     DERIVED,
     /** A producer, which sends to parent and child. Both get the row. */

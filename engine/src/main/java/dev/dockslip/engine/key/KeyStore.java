@@ -190,7 +190,11 @@ public final class KeyStore {
   }
 
   private InboxItem getInboxItem(KeyRow row, long sequence) {
-    ByteReader reader = new ByteReader(journal.getExisting(createInboxKey(row, sequence)));
+    return readInboxItem(new ByteReader(journal.getExisting(createInboxKey(row, sequence))));
+  }
+
+  /** Reads the value of a {@link Table#INBOX} row. */
+  public static InboxItem readInboxItem(ByteReader reader) {
     long versionOrTime = reader.readVarint();
     if (versionOrTime != INBOX_ROW_VERSION) {
       return new InboxItem(

@@ -50,6 +50,7 @@ final class RowOwners {
         fields.skip(Long.BYTES);
         yield fields.readLong();
       }
+      case HASH -> fields.readLong();
       case DERIVED ->
           table == Table.KEY_INDEX
               ? KeyIndex.readHash(rowKey)
@@ -63,7 +64,7 @@ final class RowOwners {
   static long findPrefixOwnerHash(byte[] prefix) {
     return switch (requireNonNull(Table.findTable(prefix)).getOwner()) {
       case KEY -> readKeyHash(Table.readFields(prefix));
-      case TIMED_KEY, TIMED_HASH, DERIVED, PRODUCER, ALL_KEYS -> BOTH;
+      case TIMED_KEY, TIMED_HASH, HASH, DERIVED, PRODUCER, ALL_KEYS -> BOTH;
       case PARTITION -> PARENT;
     };
   }

@@ -57,7 +57,7 @@ record RestoreReport(
             : "All calls wait for 'dockslip enable-calls'.");
     if (!erasedKeys.isEmpty()) {
       lines.add(
-          "These keys were erased after the cut, and are erased again. Resent inputs create them anew, so repeat 'dockslip key erase' once the producers have caught up:");
+          "These keys were erased after the cut, and are erased again. Their resent inputs are dropped, but another key's handler that runs again can send them a new message:");
       erasedKeys.forEach(key -> lines.add("  " + key));
     }
     return lines;

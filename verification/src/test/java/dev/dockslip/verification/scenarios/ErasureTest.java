@@ -21,10 +21,12 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -153,6 +155,70 @@ final class ErasureTest extends KeySetScenario {
     assertErasedAgain();
   }
 
+  /** With a split, the cut lacks the child whose log has the later inputs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inputsThatAreResentAfterARestoreDoNotCreateTheKeyAgain(boolean hasSplit) {
+    startCluster();
+    processEvents(OTHER_KEYS, "before");
+    Instant cutTime = waitForCutTime();
+    ProducerSettings source = ProducerSettings.named("source");
+    producer = openProducer(source);
+    processEvent(KEY, MARKER + " processed");
+    if (hasSplit) {
+      startSplit(1L << 61);
+      runFor(Duration.ofSeconds(5));
+    }
+    processEvents(OTHER_KEYS, "after");
+    awaitResult(resendEvent());
+    List<String> waitingEvents = List.of(MARKER + " call", MARKER + " waiting", MARKER + " lost");
+    for (String event : waitingEvents) {
+      var _ = submitEvent(KEY, event);
+    }
+    runFor(Duration.ofSeconds(1));
+    eraseKey();
+    processEvent(KEY, "second life");
+    runFor(Duration.ofSeconds(12));
+
+    restoreState(cutTime);
+    waitForRepeatedErasure();
+    producer = openProducer(source);
+    assertDropped(processEvent(KEY, MARKER + " processed"));
+    startSplit(Placement.hashKey(KEY));
+    runFor(Duration.ofSeconds(5));
+    processEvents(OTHER_KEYS, "after");
+    assertDropped(awaitResult(resendEvent()));
+    assertDropped(awaitResult(resendEvent()));
+    waitingEvents.subList(0, 2).forEach(event -> assertDropped(processEvent(KEY, event)));
+
+    assertErased();
+    assertThat(listKeys(ALL_ITEMS)).containsExactlyInAnyOrderElementsOf(OTHER_KEYS);
+    processEvents(List.of(KEY), "another event at a used position");
+    processEvents(List.of(KEY), "second life");
+    assertThat(readCount(KEY)).isEqualTo(2);
+  }
+
+  @Test
+  void restoreRepeatsTheErasureOfAStreamThatARecoveryHasEnded() {
+    startCluster();
+    processEvent(KEY, MARKER);
+    Instant cutTime = waitForCutTime();
+    eraseKey();
+    runFor(Duration.ofSeconds(12));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.losePower();
+      node.replaceStorage(node.getStorage().copyFiles());
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runFor(Duration.ofSeconds(10));
+    recoverCluster();
+
+    restoreState(cutTime);
+    waitForRepeatedErasure();
+
+    assertThat(readKey(KEY)).isEqualTo(readKey("never used"));
+  }
+
   @Test
   void keyThatIsCreatedAgainSurvivesADelayedAttemptAndARestore() {
     partitionCount = 1;
@@ -227,6 +293,21 @@ final class ErasureTest extends KeySetScenario {
   }
 
   private void assertErasedAgain() {
+    waitForRepeatedErasure();
+    assertErased();
+    startConsumer();
+    assertEmitsOfEach(OTHER_KEYS, "before", "after");
+    assertThat(consumer.getEmits(KEY)).isEmpty();
+  }
+
+  private Instant waitForCutTime() {
+    runFor(Duration.ofSeconds(2));
+    Instant time = getTrueTime();
+    runFor(Duration.ofSeconds(1));
+    return time;
+  }
+
+  private void waitForRepeatedErasure() {
     pollUntil(
         "the erasure is repeated",
         () ->
@@ -235,10 +316,11 @@ final class ErasureTest extends KeySetScenario {
                     .getStateReader()
                     .readKey(ITEMS.name(), KEY)
                     .handle((_, failure) -> failure == null)));
-    assertErased();
-    startConsumer();
-    assertEmitsOfEach(OTHER_KEYS, "before", "after");
-    assertThat(consumer.getEmits(KEY)).isEmpty();
+  }
+
+  private static void assertDropped(Outcome outcome) {
+    assertThat(outcome.status()).isEqualTo(Outcome.Status.FAILED);
+    assertThat(outcome.error()).contains("erased");
   }
 
   private void assertErased() {
