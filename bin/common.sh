@@ -161,6 +161,18 @@ build_repository() (
   printf '%s\n' "$checksum" >"$checksum_file"
 )
 
+# Usage: create_maven_repository DIRECTORY
+# Shares the user's downloads, but keeps the Dockslip artifacts under test out of their repository.
+create_maven_repository() {
+  mkdir -p "$1"
+  local group
+  for group in "$HOME"/.m2/repository/*; do
+    if [[ -d "$group" && "${group##*/}" != dev ]]; then
+      ln -s "$group" "$1"
+    fi
+  done
+}
+
 # Usage: select_aot_cache_option ARGUMENT...
 # Prints the option with which a node uses its AOT cache, or creates it. Prints nothing if the user
 # has set an option that the JVM refuses to combine with a cache, or an argument file that may.

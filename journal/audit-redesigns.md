@@ -29,7 +29,7 @@ No run had a loss or a wrong answer. The late timers were at most 8.8 s late.
 
 | find | cause |
 | --- | --- |
-| [SILENT-F1](bugs/SILENT-F1-wait-after-each-handover.md) | The sampled late timers of seeds 202, 203 and 206 followed changes of leader while a client was silent |
+| [SILENT-F1](bugs/SILENT-F1-handover-restarts-wait.md) | The sampled late timers of seeds 202, 203 and 206 followed changes of leader while a client was silent |
 | CLOSE-F1 | 30 of 40 clients that were closed normally stayed registered, so timers waited for them. Found because each run's clients became silent at its end |
 | One timer of seed 203 | 8.8 s late in a burst that began during handovers. SILENT-F1 explains about 4 s, and the rest was not traced |
 

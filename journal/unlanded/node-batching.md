@@ -95,7 +95,7 @@ commit cycle: a node with nothing but 550 timers a second used 40% of a core.
 - **Clocks** differed by up to 108 ms, and drifted by up to 2 ms a minute, so the verifier saw early timers. We synchronized the
   machines, and left the check as it was.
 - **Training the AOT cache** beside the load took every idle cycle for minutes. It now waits for an idle machine.
-- **Shedding leadership** sent five partitions to one node within 1.5 s, and kept it saturated. See [slow nodes](slow-nodes.md).
+- **Shedding leadership** sent five partitions to one node within 1.5 s, and kept it saturated. See [slow nodes](../slow-nodes.md).
 - **The compiler** takes up to half a core for the first 100 s on two cores, with the AOT cache too. At 16,700 events/s per node,
   the backlog lasted 70 to 80 s beyond the preload.
 - **Twelve partitions** are too few for three 8-core nodes: at 320,000/s some fell 38 s behind, on machines that were 60% busy.

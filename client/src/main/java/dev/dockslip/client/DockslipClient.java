@@ -65,6 +65,7 @@ public final class DockslipClient implements AutoCloseable {
    *     token
    */
   public static DockslipClient connect(List<String> addresses, ClientSettings settings) {
+    checkNettyVersion();
     addresses.forEach(NettyNetwork::parseAddress);
     NettyEventLoop eventLoop = new NettyEventLoop("dockslip-client");
     try {
@@ -80,6 +81,16 @@ public final class DockslipClient implements AutoCloseable {
     } catch (RuntimeException exception) {
       eventLoop.close();
       throw exception;
+    }
+  }
+
+  private static void checkNettyVersion() {
+    try {
+      Class.forName("io.netty.channel.IoHandler", false, DockslipClient.class.getClassLoader());
+    } catch (ClassNotFoundException exception) {
+      throw new IllegalStateException(
+          "the class path has an older Netty; expected Netty 4.2; see 'Spring Boot' in Dockslip's docs/clients.md",
+          exception);
     }
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.ObjectMapper;
 
 /** Keeps the manual's Java examples and its table of pages current. */
 class DocumentationTest {
@@ -113,12 +114,13 @@ class DocumentationTest {
         .allSatisfy(example -> assertThat(sources).containsIgnoringWhitespaces(example));
   }
 
-  @Test
-  void springBootSectionNamesTheLibraryVersionsInUse() {
-    assertThat(REPOSITORY.resolve("docs/clients.md"))
+  @ParameterizedTest
+  @ValueSource(strings = {"docs/clients.md", "examples/spring-boot/pom.xml"})
+  void springBootOverridesNameTheLibraryVersionsInUse(String file) {
+    assertThat(REPOSITORY.resolve(file))
         .content()
         .contains(
-            Stream.of(ByteBuf.class, JsonProperty.class)
+            Stream.of(ByteBuf.class, JsonProperty.class, ObjectMapper.class)
                 .map(type -> "<version>" + type.getPackage().getImplementationVersion() + "<")
                 .toList());
   }

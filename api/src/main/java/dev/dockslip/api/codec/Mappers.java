@@ -53,6 +53,10 @@ final class Mappers {
 
   private record Variant(Usage usage, Set<Option> options) {}
 
+  static {
+    JacksonVersions.checkClassPath();
+  }
+
   private static final int BLACKBIRD_MIN_JAVA_VERSION = 25;
 
   /** State comes from its own handler, so it needs no defense against long numbers and names. */

@@ -7,9 +7,7 @@ import dev.dockslip.server.journal.JournalJson;
 import dev.dockslip.server.journal.JournalText;
 import dev.dockslip.server.journal.OpenCallJson;
 import dev.dockslip.server.journal.PayloadJson;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 final class KeyStateCommand extends SingleKeyCommand {
   record Result(
       Map<String, JsonNode> values,
-      Map<String, String> timers,
+      List<KeyTimersCommand.Timer> timers,
       boolean paused,
       long inboxSize,
       long openInvocationId,
@@ -37,19 +35,14 @@ final class KeyStateCommand extends SingleKeyCommand {
     Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
     Map<String, JsonNode> values = PayloadJson.convertValues(state.values());
     List<OpenCallJson> openCalls = OpenCallJson.convertCalls(state.openCalls());
-    Map<String, String> timers = new LinkedHashMap<>();
-    state
-        .timers()
-        .forEach(
-            timer ->
-                timers.put(timer.name(), Instant.ofEpochMilli(timer.dueTimeMillis()).toString()));
+    List<KeyTimersCommand.Timer> timers = KeyTimersCommand.convertTimers(state);
 
     List<String> lines = new ArrayList<>();
     lines.add(
         "%s: %s, %d inputs waiting"
             .formatted(describeKey(), state.paused() ? "paused" : "active", state.inboxSize()));
     values.forEach((name, value) -> lines.add("value " + name + ": " + value));
-    timers.forEach((name, dueTime) -> lines.add("timer " + name + ": " + dueTime));
+    timers.forEach(timer -> lines.add("timer " + timer.name() + ": " + timer.dueTime()));
     JournalRecord invocation = state.openInvocation();
     if (invocation != null) {
       lines.add("open invocation: " + state.openInvocationId());

@@ -1,6 +1,7 @@
 package dev.dockslip.server.cli;
 
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.protocol.message.Response;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +12,17 @@ import picocli.CommandLine.Command;
 final class KeyTimersCommand extends SingleKeyCommand {
   record Timer(String name, String dueTime) {}
 
+  static List<Timer> convertTimers(Response.KeyState state) {
+    return state.timers().stream()
+        .map(
+            timer ->
+                new Timer(timer.name(), Instant.ofEpochMilli(timer.dueTimeMillis()).toString()))
+        .toList();
+  }
+
   @Override
   void execute(DockslipClient client) {
-    List<Timer> timers =
-        client.getStateReader().readKey(keyType, key).join().timers().stream()
-            .map(
-                timer ->
-                    new Timer(timer.name(), Instant.ofEpochMilli(timer.dueTimeMillis()).toString()))
-            .toList();
+    List<Timer> timers = convertTimers(client.getStateReader().readKey(keyType, key).join());
     output.printResult(
         Map.of("timers", timers),
         OutputFormat.formatTable(

@@ -42,7 +42,8 @@ class AdminCommandsTest {
 
     JsonNode state = runCommand("key", "state", "script", key, "--json").expectJson();
     assertThat(state.at("/values/count").asInt()).isEqualTo(1);
-    assertThat(Instant.parse(state.at("/timers/reminder").asString())).isAfter(Instant.now());
+    assertThat(state.at("/timers/0/name").asString()).isEqualTo("reminder");
+    assertThat(Instant.parse(state.at("/timers/0/due_time").asString())).isAfter(Instant.now());
     assertThat(state.get("paused").asBoolean()).isTrue();
     assertThat(runCommand("key", "list-paused").expectSuccess())
         .contains(key, "paused by an operator");
