@@ -42,6 +42,7 @@ public final class AotTraining {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     AsyncStandardError.install();
     JsonLogProvider.install();
+    var _ = HeapPopulator.readHeapInfo();
     CompletableFuture.delayedExecutor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .execute(() -> Runtime.getRuntime().halt(TIMEOUT_EXIT_STATUS));
     DockslipCommand.createCommandLine().parseArgs("server", "--config", arguments[0]);

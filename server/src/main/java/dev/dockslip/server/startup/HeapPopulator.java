@@ -1,125 +1,99 @@
 package dev.dockslip.server.startup;
 
-import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandleProxies;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.List;
+import java.lang.invoke.VarHandle;
+import java.lang.management.ManagementFactory;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux allocate the heap's pages while the node starts. The first access to a page is slow
+ * Has the OS allocate the heap's pages while the node starts. The first access to a page is slow
  * enough on a virtual machine to stall a node under load, and {@code -XX:+AlwaysPreTouch} delays
- * the whole start by it. See journal/startup.md.
+ * the whole start by it.
+ *
+ * <p>One thread adds 0 to a word of each page, atomically, so no concurrent write is lost. {@code
+ * madvise} would hold the lock of the address space, for which every {@code mmap} waits. See
+ * journal/startup.md.
  */
 public final class HeapPopulator {
   private static final String PROPERTY = "dockslip.populate-heap";
-  private static final Path MAPS_FILE = Path.of("/proc/self/maps");
-  private static final Pattern ANONYMOUS_MAPPING =
-      Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *");
 
-  /** Faults pages in without changing their contents, so any address is safe. Linux 5.14. */
-  private static final int MADV_POPULATE_WRITE = 23;
+  /** The output of {@code GC.heap_info} for a G1 heap whose whole range is committed. */
+  private static final Pattern COMMITTED_HEAP =
+      Pattern.compile(
+          "garbage-first heap +total reserved (\\d+)K, committed \\1K, used \\d+K"
+              + " \\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
 
-  /** A huge page. A longer call would block the other threads' changes of the address space. */
+  private static final VarHandle WORD = ValueLayout.JAVA_INT.varHandle();
+  private static final long MIN_PAGE_BYTES = 4 << 10;
+
+  /** A huge page, and a divisor of the size of a G1 heap. */
   private static final long CHUNK_BYTES = 2 << 20;
-
-  /** The C function. */
-  public interface Madvise {
-    int advise(long address, long byteCount, int advice);
-  }
-
-  record Mapping(long startAddress, long endAddress) {
-    long getByteCount() {
-      return endAddress - startAddress;
-    }
-  }
 
   private HeapPopulator() {}
 
-  /** Starts in the background, if the system property is set and this is Linux. */
+  /** Starts in the background, if the system property is set. */
   public static void startIfRequested() {
-    if (Boolean.getBoolean(PROPERTY) && Files.exists(MAPS_FILE)) {
-      startThread(HeapPopulator::populateHeap);
+    if (Boolean.getBoolean(PROPERTY)) {
+      Thread.ofPlatform().name("heap-populator").daemon().start(HeapPopulator::populateHeap);
     }
   }
 
-  /**
-   * Returns the largest anonymous mapping of {@code lines}, unless it is too small for the heap.
-   */
-  static Optional<Mapping> findHeap(List<String> lines, long heapBytes) {
-    return lines.stream()
-        .map(ANONYMOUS_MAPPING::matcher)
-        .filter(Matcher::matches)
-        .map(
-            match ->
-                new Mapping(
-                    Long.parseUnsignedLong(match.group(1), 16),
-                    Long.parseUnsignedLong(match.group(2), 16)))
-        .max(Comparator.comparingLong(Mapping::getByteCount))
-        .filter(mapping -> mapping.getByteCount() >= heapBytes / 2);
+  /** Returns the heap of {@code heapInfo}, unless an access to some part of it would crash. */
+  @SuppressWarnings("restricted")
+  static Optional<MemorySegment> findCommittedHeap(String heapInfo) {
+    Matcher match = COMMITTED_HEAP.matcher(heapInfo);
+    if (!match.find()) {
+      return Optional.empty();
+    }
+    long startAddress = Long.parseUnsignedLong(match.group(2), 16);
+    long endAddress = Long.parseUnsignedLong(match.group(3), 16);
+    return Optional.of(
+        MemorySegment.ofAddress(startAddress).reinterpret(endAddress - startAddress));
   }
 
-  private static void populateHeap() {
+  static String readHeapInfo() {
     try {
-      List<String> lines = Files.readAllLines(MAPS_FILE, StandardCharsets.ISO_8859_1);
-      Mapping heap =
-          findHeap(lines, Runtime.getRuntime().totalMemory())
-              .orElseThrow(() -> new IOException(MAPS_FILE + " does not show the heap"));
-      Madvise madvise = linkMadvise();
-      if (madvise.advise(heap.startAddress(), CHUNK_BYTES, MADV_POPULATE_WRITE) != 0) {
-        throw new IOException("madvise failed; it needs Linux 5.14");
-      }
-      AtomicLong nextChunk = new AtomicLong();
-      // The rest of a start is mostly serial, and other nodes may share the cores.
-      int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-      for (int count = 0; count < threadCount; count++) {
-        startThread(() -> populateChunks(heap, nextChunk, madvise));
-      }
-    } catch (IOException failure) {
-      LoggerFactory.getLogger(HeapPopulator.class)
-          .warn(
-              "Cannot populate the heap: {}. Add the JVM option -XX:+AlwaysPreTouch",
-              failure.getMessage());
+      ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+      return (String)
+          ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+    } catch (JMException failure) {
+      throw new IllegalStateException("the diagnostic command GC.heap_info failed", failure);
     }
   }
 
   /** G1 takes young regions from the heap's end, and old ones from its start. */
-  private static void populateChunks(Mapping heap, AtomicLong nextChunk, Madvise madvise) {
-    long chunkCount = heap.getByteCount() / CHUNK_BYTES;
-    for (long chunk; (chunk = nextChunk.getAndIncrement()) < chunkCount; ) {
+  static void touchPages(MemorySegment heap) {
+    long chunkCount = heap.byteSize() / CHUNK_BYTES;
+    for (long chunk = 0; chunk < chunkCount; chunk++) {
       long index = chunk % 2 == 0 ? chunkCount - 1 - chunk / 2 : chunk / 2;
-      var _ =
-          madvise.advise(
-              heap.startAddress() + index * CHUNK_BYTES, CHUNK_BYTES, MADV_POPULATE_WRITE);
+      for (long offset = 0; offset < CHUNK_BYTES; offset += MIN_PAGE_BYTES) {
+        var _ = (int) WORD.getAndAdd(heap, index * CHUNK_BYTES + offset, 0);
+      }
     }
   }
 
-  @SuppressWarnings("restricted")
-  private static Madvise linkMadvise() {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle handle =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("madvise"),
-            FunctionDescriptor.of(
-                ValueLayout.JAVA_INT,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_LONG,
-                ValueLayout.JAVA_INT));
-    return MethodHandleProxies.asInterfaceInstance(Madvise.class, handle);
+  private static void populateHeap() {
+    Optional<MemorySegment> heap =
+        canHeapShrink() ? Optional.empty() : findCommittedHeap(readHeapInfo());
+    heap.ifPresentOrElse(
+        HeapPopulator::touchPages,
+        () ->
+            LoggerFactory.getLogger(HeapPopulator.class)
+                .warn(
+                    "Cannot populate the heap, because it is not a G1 heap of fixed size. Add the JVM option -XX:+AlwaysPreTouch"));
   }
 
-  private static void startThread(Runnable task) {
-    Thread.ofPlatform().name("heap-populator").daemon().start(task);
+  private static boolean canHeapShrink() {
+    return !ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .getVMOption("MaxHeapFreeRatio")
+        .getValue()
+        .equals("100");
   }
 }
