@@ -106,6 +106,7 @@ public final class DockslipServer implements AutoCloseable {
   private volatile Supplier<@Nullable Application> applicationSupplier = () -> null;
   private @Nullable DeletedDataPurge purge;
   private volatile boolean isClosing;
+  private volatile boolean isWarm;
 
   /** Whether the node can still commit, as it does during the handover of a shutdown. */
   private volatile boolean isNodeOpen;
@@ -169,7 +170,7 @@ public final class DockslipServer implements AutoCloseable {
 
   /** Returns whether every partition of this node has a leader and the node has caught up. */
   public boolean isReady() {
-    return !isClosing && readiness.isReady();
+    return !isClosing && isWarm && readiness.isReady();
   }
 
   /**
@@ -221,12 +222,21 @@ public final class DockslipServer implements AutoCloseable {
             });
     isNodeOpen = true;
     closeActions.push(() -> runOnEventLoop(() -> closeNode(node)));
-    warmUp.join();
     if (configuration.warmsUpHandlers()) {
       runOnEventLoop(node::enableHandlerWarmUp);
     }
     runOnEventLoop(node::start);
-    WarmUp.startFurtherPasses(() -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
+    // The elections and the replay do not wait for the warm-up, but the readiness does.
+    var _ =
+        warmUp.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOGGER.warn("The warm-up on the built-in application failed", failure);
+              }
+              isWarm = true;
+              WarmUp.startFurtherPasses(
+                  () -> !isClosing && node.getMetrics().getLeaderSamples().isEmpty());
+            });
     metrics.addNode(node, eventLoop);
     closeActions.push(network.listen(addresses.peer(), callOnEventLoop(node::getPeerListener)));
     // Clients would otherwise learn the key types of the configured version.
