@@ -47,6 +47,12 @@ final class Route {
   /** Whether the last answer was a redirect. A second one is not followed, so none can loop. */
   private boolean redirected;
 
+  /**
+   * The link of a node that has refused a request as the elected leader, because it still replays
+   * its log. It announces when it serves. Until then, resends would only keep its event loop busy.
+   */
+  private @Nullable NodeLink startingLink;
+
   Route(Placement.Partition partition, Map<Integer, NodeLink> linksByNodeId) {
     this.partition = partition;
     this.linksByNodeId = linksByNodeId;
@@ -108,7 +114,9 @@ final class Route {
               callback.accept(response);
               if (response instanceof Response.Failure failure
                   && failure.code() == ErrorCode.NOT_LEADER) {
-                leaderId = redirected ? NO_LEADER : failure.leaderId();
+                boolean isStarting = failure.leaderId() == leaderId;
+                startingLink = isStarting ? leaderLink : startingLink;
+                leaderId = redirected || isStarting ? NO_LEADER : failure.leaderId();
                 redirected = true;
                 reset();
               } else {
@@ -125,6 +133,7 @@ final class Route {
 
   /** Takes in that the node of {@code source} has started or stopped leading. */
   void handleNotification(NodeLink source, Response.Leader leader) {
+    startingLink = null;
     if (source.equals(leaderLink)) {
       leaderId = NO_LEADER;
       adoptLeader(leader);
@@ -136,6 +145,9 @@ final class Route {
 
   /** Resets the route if the leader's link has changed, connected or disconnected. */
   void updateLink() {
+    if (startingLink != null && !startingLink.isReady()) {
+      startingLink = null;
+    }
     if (!Objects.equals(findLeaderLink(), leaderLink)) {
       reset();
     }
@@ -152,6 +164,7 @@ final class Route {
     if (leaderlessPollCount == MAX_LEADERLESS_POLL_COUNT) {
       leaderlessPollCount = 0;
       term = 0;
+      startingLink = null;
     }
     List<NodeLink> links = getReplicaLinks();
     links.forEach(NodeLink::markInUse);
@@ -172,7 +185,7 @@ final class Route {
 
   private void adoptLeader(Response.Leader leader) {
     NodeLink link = linksByNodeId.get(leader.leaderId());
-    if (link != null && leader.term() >= term) {
+    if (link != null && !link.equals(startingLink) && leader.term() >= term) {
       if (leader.term() > term) {
         link.connectNow();
       }

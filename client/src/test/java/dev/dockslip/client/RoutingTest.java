@@ -37,6 +37,28 @@ class RoutingTest {
   }
 
   @Test
+  void waitsForTheAnnouncementOfALeaderThatStillReplays() {
+    var status = requestStatus();
+    takeStatusRequest(1).respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 1, 0));
+    cluster.advanceMillis(800);
+    assertThat(cluster.takeRequests(Request.GetPartitionStatus.class)).isEmpty();
+
+    cluster.getNode(1).sendNotification(new Response.Leader(0, 1, 1));
+    takeStatusRequest(1).respond(STATUS);
+
+    assertThat(cluster.getResult(status)).isEqualTo(STATUS);
+  }
+
+  @Test
+  void asksALeaderAgainWhoseAnnouncementIsMissing() {
+    var unused = requestStatus();
+    takeStatusRequest(1).respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 1, 0));
+    cluster.advanceMillis(1100);
+
+    takeStatusRequest(1);
+  }
+
+  @Test
   void resendsToANewLeaderAtOnceAndIgnoresTheOldOne() {
     var status = requestStatus();
     var firstAttempt = takeStatusRequest(1);
