@@ -99,14 +99,14 @@ final class CommitQueue {
     return isLagging;
   }
 
+  /** Returns whether the last tick found no entry unapplied that an earlier one saw committed. */
+  boolean hasReachedLagTarget() {
+    return hasReachedLagTarget;
+  }
+
   /** Returns whether the state machine lags, but has recently made progress. */
   boolean isWorkingOffBacklog() {
     return ticksSinceProgress <= MAX_TICKS_WITHOUT_PROGRESS && !hasReachedLagTarget;
-  }
-
-  /** Returns whether what was committed at an earlier tick had been applied at the last one. */
-  boolean isKeepingUp() {
-    return hasReachedLagTarget && appliedIndex > 0;
   }
 
   long getDeliveredIndex() {

@@ -69,6 +69,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private boolean isClosed;
   private boolean hasReplayedLog;
 
+  /** The first commit index that was known to be current, or 0. */
+  private long replayEndIndex;
+
   PartitionReplica(
       HostContext host,
       Placement.Partition partition,
@@ -132,8 +135,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
     boolean isLagging =
-        (commitQueue.isLagging() && !isReplacingDeadVoter())
-            || leaderChoice.avoidsLeadership(listener);
+        (hasApplyBacklog() && !isReplacingDeadVoter()) || leaderChoice.avoidsLeadership(listener);
     if (archiveCheck.isSuperseded()) {
       raft.stepDown();
     }
@@ -147,12 +149,8 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       archiveCheck.tick();
     }
     catchUp.tick(raft.getCommitIndex());
-    if (!hasReplayedLog
-        && raft.getLeaderId() != 0
-        && catchUp.isCaughtUp()
-        && commitQueue.isKeepingUp()) {
-      long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
-      hasReplayedLog = log.getTerm(commitIndex) == raft.getTerm();
+    if (!hasReplayedLog) {
+      checkReplayEnd();
     }
     leaderChoice.tick(listener);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
@@ -198,7 +196,15 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
 
   /** Returns whether the replica follows a leader, and still applies its stored log. */
   boolean isReplayingLog() {
-    return !hasReplayedLog && raft.getLeaderId() != 0 && commitQueue.isLagging();
+    return !hasReplayedLog && raft.getLeaderId() != 0 && hasApplyBacklog();
+  }
+
+  /**
+   * A replay counts from its first ticks. Otherwise a leader that replays would hand over to a
+   * follower that has only just begun to.
+   */
+  private boolean hasApplyBacklog() {
+    return commitQueue.isLagging() || (!hasReplayedLog && !commitQueue.hasReachedLagTarget());
   }
 
   /** Returns whether the replica has what its leader had committed a moment ago. */
@@ -621,6 +627,25 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     host.proposals.releaseProposals();
     leaderChoice.onProposalsDrained(term);
     scheduleFlush();
+  }
+
+  private void checkReplayEnd() {
+    long commitIndex = Math.max(raft.getCommitIndex(), log.getBaseIndex());
+    if (raft.getLeaderId() == 0
+        || !catchUp.isCaughtUp()
+        || log.getTerm(commitIndex) != raft.getTerm()) {
+      return;
+    }
+    // A recovery can lower the commit index.
+    replayEndIndex = replayEndIndex == 0 ? commitIndex : Math.min(replayEndIndex, commitIndex);
+    if (commitQueue.getAppliedIndex() >= replayEndIndex && commitQueue.hasReachedLagTarget()) {
+      hasReplayedLog = true;
+      LOGGER.info(
+          "Node {} has replayed {} entries of partition {}",
+          host.nodeId,
+          commitQueue.getAppliedIndex() - openedIndex,
+          partition.id());
+    }
   }
 
   /** After a start, clients wait for the leaders' replays, and for none of the followers'. */

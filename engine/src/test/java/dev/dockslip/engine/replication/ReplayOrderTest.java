@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.raft.Health;
 import org.junit.jupiter.api.Test;
 
 /** After a start of all nodes, a node replays the partitions that it leads first. */
@@ -32,6 +33,30 @@ final class ReplayOrderTest extends ClusterScenario {
     clock.runFor(1_500);
 
     assertThat(getFollower().deliveredIndex).isEqualTo(followerIndex);
+  }
+
+  @Test
+  void replayAfterACheckpointIsNotCaughtUpAndNotHealthy() {
+    startCluster(3, 1);
+    commitCommand(0, 10);
+    clock.runFor(200);
+    nodes.forEach(node -> node.getListener().writeCheckpoint());
+    commitCommand(1, 10);
+    nodes.forEach(TestNode::crash);
+    nodes.forEach(TestNode::start);
+    RecordingListener follower = getNode(2).getListener();
+    follower.isAcknowledging = false;
+    long checkpointIndex = follower.deliveredIndex;
+    clock.runUntil("the log is delivered", 2_000, () -> follower.deliveredIndex > checkpointIndex);
+
+    clock.runFor(150);
+    assertThat(getNode(2).host.getStatus().getFirst().health()).isEqualTo(Health.LAGGING);
+    clock.runFor(1_000);
+    assertThat(getNode(2).host.isCaughtUp()).isFalse();
+
+    follower.replica.acknowledgeApplied(follower.deliveredIndex);
+    clock.runFor(100);
+    assertThat(getNode(2).host.isCaughtUp()).isTrue();
   }
 
   private RecordingListener restartWithSlowLeader() {
