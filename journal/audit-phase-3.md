@@ -101,13 +101,13 @@ The tester did not run the other scenarios.
 
 | change | verdict |
 | --- | --- |
-| Odd simulator seeds split partitions, and their recovery runs compare invocation ids per key instead of per partition | Weaker on those seeds, since parent and child continue from one counter. Even seeds keep the check |
+| Odd simulator seeds split partitions, and their recovery runs compare invocation ids per key instead of per partition | Weaker on those seeds, since parent and child continue from one counter. Since restored: the simulator now knows the partition of each run, and all seeds check both |
 | `timer-storm` measures from the nodes' start, and the live p99 from the end of the resend | Accepted: the resend has a limit of its own, and no limit counts from the first firing |
-| `SlowLinkTest`'s expected failure became a passing test with earlier traffic | A narrower case. The original is a limit in the manual |
+| `SlowLinkTest`'s expected failure became a passing test with earlier traffic | A narrower case. The original has since been restored as an expected failure |
 | `KafkaFaultTest` kills the broker at any point again | A wider fault. Only after the sink's documented stop may earlier emits repeat, once each |
 | The simulator's injector no longer takes the opening of a child's replica for the recovery of a disk | Accepted: it had damaged a majority, which is outside the fault model |
 | `FormerReplicaRestoreTest` waits a second before its power loss | Accepted from its description: that establishes the precondition, and no assertion changed |
 | The simulator reports a run that was abandoned after it had returned | Accepted: the checker still requires that it lasted for the timeout |
-| `HttpApiTest` sends a batch again after 429 | Accepted: the manual says to, and the assertions are unchanged. A needless 429 no longer fails it |
+| `HttpApiTest` sends a batch again after 429 | Accepted: the manual says to, and the assertions are unchanged. A needless 429 no longer failed it, so the repetition has since been removed |
 | `SplitTest` declares its manual consumer's partitions | As strict |
 | `poison` awaits a paused key's count before its outcomes | The tester's change, which another model reviewed: the same checks in another order |

@@ -12,7 +12,7 @@
 change until the limit has doubled often enough.
 
 **The rest.** 9 of 50 timers were still over 5 s late. A leader now [steps down by itself](../slow-nodes.md#what-is-on-main) within about 2 s, if any link has
-carried more. `leaderWhoseLinksCarryLessThanBeforeIsReplacedWithinTheDeadlineOfTimers` replaces the expected failure, which had no such evidence:
+carried more. `leaderWhoseLinksCarryLessThanBeforeIsReplacedWithinTheDeadlineOfTimers` tests that. The case without such evidence remains an expected failure.
 
 Bounding the uncommitted bytes by the measured commit rate was examined, and not built. It would keep timers on time, but heartbeats
 would then arrive evenly, so that followers would never replace the leader, and inputs would again wait without a bound. Within 5 s,

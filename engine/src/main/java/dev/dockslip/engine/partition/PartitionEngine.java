@@ -367,6 +367,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
+  public int getPartitionId() {
+    return partition.getId();
+  }
+
+  @Override
   public boolean loadsRowsInAdvance() {
     return services.environment().loadsRowsInAdvance();
   }

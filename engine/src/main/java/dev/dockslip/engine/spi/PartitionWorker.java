@@ -19,6 +19,11 @@ public interface PartitionWorker {
   /** Takes the result of {@code run}. If the run was detached, this also wakes the worker. */
   void complete(HandlerRun run);
 
+  /** Returns the id of the partition, or -1 for a worker that commits nothing. */
+  default int getPartitionId() {
+    return -1;
+  }
+
   /** Returns whether a handler on {@code threadId} is inside a read of state. Never blocks. */
   boolean isReadingState(long threadId);
 }

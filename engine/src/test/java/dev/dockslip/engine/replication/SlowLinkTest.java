@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,6 +97,20 @@ final class SlowLinkTest extends ClusterScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "LEASE-F3", message = "another node leads")
+  void leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers() {
+    startCluster(3, 1);
+    setBandwidth(getNode(1), 2_000);
+
+    for (int count = 0; count < 5; count++) {
+      proposeCommand(getNode(1), 950_000);
+      clock.runFor(1_000);
+    }
+
+    assertThat(hasSuccessor()).as("another node leads").isTrue();
+  }
+
+  @Test
   void leaderWhoseLinksCarryLessThanBeforeIsReplacedWithinTheDeadlineOfTimers() {
     startCluster(3, 1);
     for (int count = 0; count < 4; count++) {
@@ -104,7 +119,7 @@ final class SlowLinkTest extends ClusterScenario {
     }
     setBandwidth(getNode(1), 2_000);
 
-    for (int count = 0; count < 5 && !hasSuccessor(); count++) {
+    for (int count = 0; count < 5; count++) {
       proposeCommand(getNode(1), 950_000);
       clock.runFor(1_000);
     }

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A bootstrapped cluster of production nodes, each on a simulated host of its own. */
@@ -31,6 +32,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Queue<Consumer<SimulatedNode>> handlerRunListeners = new ArrayDeque<>();
   private Consumer<HandlerRun> handlerTimeoutListener = _ -> {};
+  private ObjIntConsumer<HandlerRun> runStartListener = (_, _) -> {};
 
   /** Creates and starts the nodes, which send their calls to {@code services}. */
   public SimulatedCluster(
@@ -118,6 +120,11 @@ public final class SimulatedCluster {
     handlerTimeoutListener = listener;
   }
 
+  /** Passes each run to {@code listener} before it starts, with the id of its partition. */
+  public void setRunStartListener(ObjIntConsumer<HandlerRun> listener) {
+    runStartListener = listener;
+  }
+
   /**
    * Starts an empty node on {@code host} that joins as {@code nodeId}. {@link #getNodes} omits it.
    */
@@ -174,7 +181,8 @@ public final class SimulatedCluster {
     return placement;
   }
 
-  void notifyHandlerRun(SimulatedNode node) {
+  void notifyHandlerRun(SimulatedNode node, HandlerRun run, int partition) {
+    runStartListener.accept(run, partition);
     Consumer<SimulatedNode> listener = handlerRunListeners.poll();
     if (listener != null) {
       simulator.schedule(0, () -> listener.accept(node));

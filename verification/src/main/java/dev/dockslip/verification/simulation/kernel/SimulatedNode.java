@@ -403,7 +403,7 @@ public final class SimulatedNode {
                 configuration.workerSettings(),
                 () -> workerCosts,
                 storage.logDisk()::getWrittenDataBytes,
-                () -> cluster.notifyHandlerRun(this),
+                (run, partition) -> cluster.notifyHandlerRun(this, run, partition),
                 cluster::notifyAbandonedRun),
             (service, callId, request, traceContext, callback) ->
                 cluster

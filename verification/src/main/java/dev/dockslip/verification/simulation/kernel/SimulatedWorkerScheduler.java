@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -45,7 +46,9 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final Settings settings;
   private final Supplier<Costs> costs;
   private final LongSupplier logBytes;
-  private final Runnable runListener;
+
+  /** Receives each run before it starts, with the id of its partition. */
+  private final ObjIntConsumer<HandlerRun> runListener;
 
   /** Receives each detached run that a poll has abandoned, with the time since it was detached. */
   private final BiConsumer<HandlerRun, Duration> abandonmentListener;
@@ -58,7 +61,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       Settings settings,
       Supplier<Costs> costs,
       LongSupplier logBytes,
-      Runnable runListener,
+      ObjIntConsumer<HandlerRun> runListener,
       BiConsumer<HandlerRun, Duration> abandonmentListener) {
     this.simulator = simulator;
     this.process = process;
@@ -112,7 +115,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
         }
         return;
       }
-      runListener.run();
+      runListener.accept(run, worker.getPartitionId());
       if (simulator.drawChance(settings.detachProbability())) {
         runDetached(run);
       } else {

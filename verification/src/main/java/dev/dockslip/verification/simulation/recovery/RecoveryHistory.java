@@ -1,5 +1,8 @@
 package dev.dockslip.verification.simulation.recovery;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.verification.simulation.checker.Violation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +19,11 @@ final class RecoveryHistory {
   private static final String CALLS_SUSPENDED = "CallsSuspended";
   private static final String RETAINED_EFFECTS_EXACTLY_ONCE = "RetainedEffectsExactlyOnce";
 
+  private record InvocationKey(String key, long id) {}
+
+  /** The partition of each invocation's latest run. Parent and child continue from one counter. */
+  private final Map<InvocationKey, Integer> partitionsByInvocation = new HashMap<>();
+
   private final Map<String, String> eventsById = new HashMap<>();
   private final Set<String> calledEvents = new HashSet<>();
   private final List<Violation> violations = new ArrayList<>();
@@ -25,9 +33,19 @@ final class RecoveryHistory {
 
   private Set<Integer> suspendedPartitions = Set.of();
 
-  void recordAcknowledgement(String event, String idScope, String invocationId) {
+  void recordRun(HandlerRun run, int partition) {
+    if (partition >= 0) {
+      partitionsByInvocation.put(new InvocationKey(run.getKey(), run.getInvocationId()), partition);
+    }
+  }
+
+  /** An id is unique in the partition that has run it, and for its key across splits. */
+  void recordAcknowledgement(String event, String key, long invocationId) {
     retainedEvents.add(event);
-    checkId("invocation id " + invocationId + " of " + idScope, event);
+    int partition =
+        requireNonNull(partitionsByInvocation.get(new InvocationKey(key, invocationId)));
+    checkId("invocation id " + invocationId + " of partition " + partition, event);
+    checkId("invocation id " + invocationId + " of key " + key, event);
   }
 
   void recordCall(String event, int partition, String callId) {

@@ -59,7 +59,7 @@ public final class RecoverySimulation {
       Simulator simulator, ClusterConfiguration configuration, boolean hasSplits) {
     this.hasSplits = hasSplits;
     this.simulator = simulator;
-    workload = new RecoveryWorkload(simulator, history, hasSplits);
+    workload = new RecoveryWorkload(simulator, history);
     hasArchive = simulator.drawChance(0.4);
     // A short handler timeout would pause keys, which nobody resumes in this run.
     cluster =
@@ -69,6 +69,7 @@ public final class RecoverySimulation {
             RecoveryWorkload.createApplication(),
             workload.createServices(),
             hasArchive ? SimulatedArchive.createEmpty(simulator) : null);
+    cluster.setRunStartListener(history::recordRun);
     majorityLoss = new MajorityLoss(cluster, history);
   }
 

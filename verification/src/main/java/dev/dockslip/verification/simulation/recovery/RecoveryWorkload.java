@@ -37,11 +37,9 @@ final class RecoveryWorkload {
 
   private final Simulator simulator;
   private final RecoveryHistory history;
-  private final boolean hasSplits;
   private final Map<String, Integer> partitionsByEvent = new HashMap<>();
 
-  RecoveryWorkload(Simulator simulator, RecoveryHistory history, boolean hasSplits) {
-    this.hasSplits = hasSplits;
+  RecoveryWorkload(Simulator simulator, RecoveryHistory history) {
     this.simulator = simulator;
     this.history = history;
   }
@@ -83,8 +81,6 @@ final class RecoveryWorkload {
     String key = simulator.drawElement(KEYS);
     int partition = client.getPlacement().findPartition(key).id();
     partitionsByEvent.put(event, partition);
-    // Parent and child continue from one counter, and the event may run in either.
-    String idScope = hasSplits ? "key " + key : "partition " + partition;
     var _ =
         client
             .submitEvent(Submission.of(ACCOUNTS, key, event), event, MAX_WAIT)
@@ -94,7 +90,8 @@ final class RecoveryWorkload {
                         .decodeReply(Codec.utf8())
                         .ifPresent(
                             invocationId ->
-                                history.recordAcknowledgement(event, idScope, invocationId)));
+                                history.recordAcknowledgement(
+                                    event, key, Long.parseLong(invocationId))));
   }
 
   private static final class Handler implements KeyedHandler<String> {
