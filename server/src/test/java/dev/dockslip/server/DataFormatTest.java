@@ -95,9 +95,7 @@ class DataFormatTest {
         for (Path bootstrapFile : Fixture.listFiles(node.getDataDirectory())) {
           Files.delete(bootstrapFile);
         }
-        for (Path file : Fixture.listFiles(zip.getPath("/node-" + node.getId()))) {
-          Fixture.copyFile(file, zip.getPath("/"), cluster.getDirectory());
-        }
+        Fixture.copyDirectory(zip.getPath("/node-" + node.getId()), node.getDataDirectory());
       }
     }
   }
@@ -148,7 +146,7 @@ class DataFormatTest {
   private void checkProducer(String name, String key) {
     try (Producer producer = client.openProducer(ProducerSettings.named(name))) {
       assertThat(producer.getResumePosition()).isGreaterThan(1);
-      awaitResult(producer.submit(KEYS, key, "duplicate", 1));
+      awaitResult(producer.submit(KEYS, key, "at position 1", 1));
       awaitResult(producer.submit(KEYS, key, "new"));
     }
     assertHistory(key, "at position 1", "new");

@@ -14,10 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What {@link FixtureWriter} and {@link DataFormatTest} agree on. */
-final class Fixture {
+public final class Fixture {
   /** Prefixes the keys whose rows are in the state store. */
   static final String CHECKPOINTED = "checkpointed";
 
@@ -30,6 +31,10 @@ final class Fixture {
   static final String CALL_IDS_FILE = "call-ids.properties";
 
   private static final int PARTITION_COUNT = 2;
+
+  /** RocksDB's diagnostics name the writer's directories, and scratch holds its native library. */
+  private static final Pattern OMITTED_FILE =
+      Pattern.compile(".*/state/(rocksdb/LOG[^/]*|scratch/.*)");
 
   private Fixture() {}
 
@@ -67,18 +72,20 @@ final class Fixture {
     }
   }
 
-  static List<Path> listFiles(Path directory) throws IOException {
+  public static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.filter(Files::isRegularFile).sorted().toList();
     }
   }
 
-  /**
-   * Copies {@code file} from below {@code source} to the same relative path below {@code target}.
-   */
-  static void copyFile(Path file, Path source, Path target) throws IOException {
-    Path copy = target.resolve(source.relativize(file).toString());
-    Files.createDirectories(copy.getParent());
-    Files.copy(file, copy);
+  /** Copies the files below {@code source}, except those that a fixture omits. */
+  public static void copyDirectory(Path source, Path target) throws IOException {
+    for (Path file : listFiles(source)) {
+      if (!OMITTED_FILE.matcher(file.toString()).matches()) {
+        Path copy = target.resolve(source.relativize(file).toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
   }
 }

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,10 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 class FixtureWriter {
   /** In the past of every reader, so that the stored timers are overdue. */
   private static final Instant START_TIME = Instant.parse("2020-01-01T00:00:00Z");
-
-  /** RocksDB's diagnostics name the writer's directories, and scratch holds its native library. */
-  private static final Pattern OMITTED_FILE =
-      Pattern.compile(".*/state/(rocksdb/LOG[^/]*|scratch/.*)");
 
   private final Clock clock =
       Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), START_TIME));
@@ -65,11 +60,7 @@ class FixtureWriter {
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
       Files.write(zip.getPath(Fixture.CALL_IDS_FILE), callIdLines);
       for (LocalNode node : cluster.getNodes()) {
-        for (Path file : Fixture.listFiles(node.getDataDirectory())) {
-          if (!OMITTED_FILE.matcher(file.toString()).matches()) {
-            Fixture.copyFile(file, cluster.getDirectory(), zip.getPath("/"));
-          }
-        }
+        Fixture.copyDirectory(node.getDataDirectory(), zip.getPath("/node-" + node.getId()));
       }
     }
   }

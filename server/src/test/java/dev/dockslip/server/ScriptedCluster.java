@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 /** Three node processes that run {@link ScriptedApplication}, its service, and a client. */
 public final class ScriptedCluster implements AutoCloseable {
   /** Keeps start-up short and memory low on a small machine. */
-  static final List<String> JVM_OPTIONS = List.of("-Xmx256m", "-XX:TieredStopAtLevel=1");
+  public static final List<String> JVM_OPTIONS = List.of("-Xmx256m", "-XX:TieredStopAtLevel=1");
 
   public final RecordingService service = new RecordingService();
   public final LocalCluster nodes;

@@ -79,7 +79,7 @@ class RegionLossTest {
     runCommand("backup", "expire", "--config", file).expectError("--keep-days or --keep-from");
   }
 
-  private static void waitUntilRestorable(Path file, Instant time) {
+  static void waitUntilRestorable(Path file, Instant time) {
     ServerConfiguration node = ServerConfiguration.load(file);
     waitUntil(
         "the archive is complete until " + time,
