@@ -50,3 +50,39 @@ Neither five passes in a row nor a pass on two cores has been shown.
 - `TIMER_ORDER` allows the clocks 1 s of uncertainty during a fault.
 - The tests of `server`, `kafka`, `benchmarks` and the examples have total timeouts of 60 to 300 s. They were searched for
   sleeps and time limits, but not run on two cores.
+
+## A node that never led again
+
+CI failed at `8f080797`, which had passed on the developers' machine. After a cut, node 1 of the short `operator` scenario led nothing for 105 s,
+while the live latency was 1 to 3 s.
+
+| guess | test | result |
+| --- | --- | --- |
+| The node held itself as slow for good | Two simulator cases | **A real bug, but not this one:** its log had no such warning after the cut. A hold restarted at every delay, even at one that all peers shared. It now counts down whenever the node is not slower than they are |
+| A handover waited for calls without end | Reading `CallDrain` | No: no attempt starts that would outlast the drain |
+| The follower never stayed free of lag for 3 s | Logged why it was not ready, with delayed fsyncs | **Yes.** The 96 operators form a closed loop, which saturates the short runs' checkpoints of 64 KiB. The follower's state machine then waits for them |
+
+Nine runs with slow fsyncs passed first, and proved nothing: the scenario replaces `LD_PRELOAD`, so the delay never reached its nodes. We noticed
+only when 25 ms per fsync left a latency of 70 ms.
+
+| fsyncs, with three cuts per run | before | after |
+| --- | --- | --- |
+| 30 ms | failed at the first cut, as in CI | passed |
+| 10 ms, and 210 ms in a fifth of each node's 3 s periods | failed at the first cut | passed |
+
+The throttle had two gaps: it left the operators running, and it started only at 2 s of pending inputs, while a follower lags from 0.5 s.
+It now pauses them, and starts with the first outcome that takes 0.5 s. Throttling always after 15 s would be simpler, but would hide handovers that fail on an idle
+machine. A short run also waits through a slow node's holds, as long as they count down. The tester reviewed both: a short run no longer finds
+a node that is wrongly held, or handovers that starve under saturation. `SlowNodeTest` and the full runs still do.
+
+## Headers that outlived their budget
+
+A whole run with fsyncs of 6 ms, at a load average of 130 to 280, ended a node of `StalledClientTest` with `OutOfMemoryError`. Pausing the node while its
+700 clients send made that certain, and showed two causes:
+
+| cause | fix | failing cases of four after it |
+| --- | --- | --- |
+| A connection that the budget closes frees its parsed headers in a later task. One poll returned all 700 sockets, so no task ran | A poll returns at most 32 events | 1, from 3 |
+| The check for revoked tokens, added an hour earlier, kept all headers of a refused request | It keeps the token alone | 0 |
+
+The first fix applies to epoll. The JDK's selector, which other systems use, has no such limit.

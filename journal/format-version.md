@@ -58,3 +58,19 @@ Nothing writes call ids of format 2 any more, so the tests that made them on a s
 
 Moving a method broke a mutant silently: `TIMER_FIRED_ON_ONE_CLOCK` still found a division to rewrite in `estimateBounds`, but
 no longer the majority's. `MutationTest` then searched its 3,000 seeds, which looked like a slow machine.
+
+## Freezing format 4
+
+The three-node archive has nothing of splits, attributes, erasures or backups, which are most of what format 4 adds. A second archive has those, from one node.
+`DataFormatTest` resent other content under a used position, which format 4 can tell and refuses. It now resends the same event, and still requires that it applies once.
+
+[`experiments/loaded-upgrade`](../experiments/loaded-upgrade) upgraded three nodes of each release, with 20,011 keys, to this one. It stops them after 150,000 events, with
+495 unanswered calls, pending timers and a stored HTTP cursor. It restarts them with the old jar, then with a rebuilt one, and sends 70,000 more events.
+
+| release | 253,606 effects, once each and in order; one id per call; all keys listed | its tutorial project, with its own tutorial |
+| --- | --- | --- |
+| `c7b7acf` | yes | builds and runs |
+| `3f50a6f` | yes | builds and runs |
+| `57d229ee` | yes | builds and runs |
+
+The changelog said "rebuild", which is not enough: a project has its own copy of the Maven artifacts. It now links to that step. Java clients and Kafka connectors were not part of these runs.

@@ -190,11 +190,20 @@ class StalledClientTest {
     assertOtherClientsAreServed();
   }
 
+  /** Pauses the node meanwhile, so that it finds all sockets readable at once. */
   private void sendOnNewSockets(String text) throws IOException {
     for (int count = 0; count < HEADER_CLIENT_COUNT; count++) {
-      Socket socket = new Socket(InetAddress.getLoopbackAddress(), getHttpUri("").getPort());
-      sockets.add(socket);
-      sendUnlessClosed(socket, text.getBytes(UTF_8));
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), getHttpUri("").getPort()));
+    }
+    // The answer on a later connection shows that the node has accepted them.
+    assertThat(getHttpStatus("/metrics")).isEqualTo(200);
+    leader.pause();
+    try {
+      for (Socket socket : sockets) {
+        sendUnlessClosed(socket, text.getBytes(UTF_8));
+      }
+    } finally {
+      leader.resume();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.dockslip.client.netty;
 
 import dev.dockslip.protocol.transport.EventLoop;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -20,6 +21,12 @@ import org.slf4j.LoggerFactory;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /**
+   * A connection that its {@link BufferBudget} closes frees its memory in a later task. Tasks run
+   * between polls, so this bounds what closed connections hold.
+   */
+  private static final int MAX_EVENTS_PER_POLL = 32;
 
   private final EventLoopGroup group;
   private final io.netty.channel.EventLoop delegate;
@@ -44,7 +51,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, /* daemon= */ true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(
+                    MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
+                : NioIoHandler.newFactory());
     delegate = group.next();
   }
 

@@ -16,7 +16,7 @@ public final class LoopbackAuthorizer implements Authorizer {
   private static final Pattern HOST = Pattern.compile("(\\[[^]]+]|[^:]+)(:\\d+)?");
 
   @Override
-  public void authorizeRequest(HttpHeaders headers, Role role) {
+  public Runnable authorizeRequest(HttpHeaders headers, Role role) {
     String host = headers.get(HttpHeaderNames.HOST, "");
     if (!isLoopbackHost(host)) {
       throw new Problem(
@@ -28,6 +28,7 @@ public final class LoopbackAuthorizer implements Authorizer {
       throw new Problem(
           ProblemType.FORBIDDEN, "header Origin is '" + origin + "'; expected http://" + host);
     }
+    return () -> {};
   }
 
   /** Never resolves a name, because its owner chooses the answer. */

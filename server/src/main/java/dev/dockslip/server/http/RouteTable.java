@@ -43,8 +43,7 @@ final class RouteTable {
     List<String> segments = splitPath(uri.rawPath());
     Template template = findTemplate(head.method(), uri.rawPath(), segments);
     Route route = template.route();
-    Runnable authorization = () -> authorizer.authorizeRequest(head.headers(), route.role());
-    authorization.run();
+    Runnable authorization = authorizer.authorizeRequest(head.headers(), route.role());
     Map<String, String> parameters = decodeQuery(route, uri.rawQuery());
     for (int index = 0; index < segments.size(); index++) {
       String segment = template.segments().get(index);

@@ -19,11 +19,16 @@ final class BearerAuthorizer implements Authorizer {
   }
 
   @Override
-  public void authorizeRequest(HttpHeaders headers, Role role) {
+  public Runnable authorizeRequest(HttpHeaders headers, Role role) {
+    String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    checkToken(header, role);
+    return () -> checkToken(header, role);
+  }
+
+  private void checkToken(String header, Role role) {
     if (role == Role.PUBLIC) {
       return;
     }
-    String header = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     if (!header.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
       throw createChallenge("expected the header 'Authorization: Bearer TOKEN'");
     }
