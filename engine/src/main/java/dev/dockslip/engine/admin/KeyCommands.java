@@ -98,7 +98,7 @@ public final class KeyCommands {
   }
 
   private void pauseKey(KeyRow row) {
-    row.isSuspended = true;
+    row.isPausedUntilCommand = true;
     row.isPausedByOperator = true;
     keys.save(row);
   }
@@ -114,7 +114,7 @@ public final class KeyCommands {
     if (row.hasOpenInvocation) {
       keys.putOpenInvocation(row, keys.getOpenInvocation(row).withFailureCount(0));
     }
-    row.isSuspended = false;
+    row.isPausedUntilCommand = false;
     row.isPausedByOperator = false;
     row.error = "";
     runQueue.cancelBackoff(row.id);
@@ -156,12 +156,12 @@ public final class KeyCommands {
                   calls.size() == 1 ? "" : " (1 of " + calls.size() + " such calls)"));
     }
     runQueue.cancelRun(row.id);
-    if (!row.isSuspended || row.isPausedByOperator) {
+    if (!row.isPausedUntilCommand || row.isPausedByOperator) {
       // A failure that pauses the key has already chosen the version of the next run.
       invocation = invocation.withFailedVersion(invocation.pin().version());
     }
     String error = row.describeError();
-    row.isSuspended = false;
+    row.isPausedUntilCommand = false;
     row.isPausedByOperator = false;
     if (row.expiredCallCount > 0) {
       row.error = callResults.describeFirstUnresolvedCall(row);

@@ -163,7 +163,7 @@ public final class KeyErasures {
     if (context.ownsKey(request.keyId().getKey())) {
       runQueue.cancelRun(request.keyId());
       KeyRow row = keys.load(request.keyId());
-      row.isSuspended = true;
+      row.isPausedUntilCommand = true;
       row.isPausedByOperator = true;
       row.error = "the key is being erased";
       row.data.clear();
@@ -234,7 +234,7 @@ public final class KeyErasures {
     if (context.ownsKey(keyId.getKey()) && !requestCountsByKey.containsKey(keyId)) {
       // Inputs that have arrived since their phase create the key again.
       KeyRow row = keys.load(keyId);
-      row.isSuspended = false;
+      row.isPausedUntilCommand = false;
       row.isPausedByOperator = false;
       row.error = "";
       runQueue.cancelBackoff(keyId);

@@ -150,7 +150,7 @@ public final class KeyTypePurge {
     KeyRow row = keys.load(keyId);
     boolean isComplete = deleteInputs(row, page);
     if (isComplete) {
-      row.isSuspended = false;
+      row.isPausedUntilCommand = false;
       row.data.clear();
       row.clearJournal();
       page.countRow(0);

@@ -154,7 +154,7 @@ public final class CallResults {
         CallOrigin.UNKNOWN.withVersion(invocation.pin().version()),
         result);
     keys.putOpenInvocation(row, invocation.withLastCallResult(result).withFailureCount(0));
-    row.isSuspended = row.isPausedByOperator;
+    row.isPausedUntilCommand = row.isPausedByOperator;
     row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
     keys.save(row);
   }
@@ -177,7 +177,7 @@ public final class CallResults {
 
   /** Returns whether {@code row.error} is that of a failed run, which outlasts unresolved calls. */
   private boolean isPausedByFailure(KeyRow row) {
-    return row.isSuspended
+    return row.isPausedUntilCommand
         && row.hasOpenInvocation
         && !row.isWaitingForCall
         && keys.getOpenInvocation(row).failureCount() > 0;

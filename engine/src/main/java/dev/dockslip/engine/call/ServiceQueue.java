@@ -368,7 +368,7 @@ final class ServiceQueue {
     return call.hasFailedSlowly
         || (liveCalls.hasManyTimeouts(nowNanos)
             && call.getTotalAttemptCount() == 0
-            && isOld(call, nowNanos));
+            && exceedsQueueDelay(call, nowNanos));
   }
 
   /** Returns the priority whose call starts next, or null if none can. */
@@ -406,7 +406,7 @@ final class ServiceQueue {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
       } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
         return false;
-      } else if (isOld(call, nowNanos) && !backlogAllowance.allowsAttempt()) {
+      } else if (exceedsQueueDelay(call, nowNanos) && !backlogAllowance.allowsAttempt()) {
         return false;
       } else if (call.isAtMostOnce()) {
         // A crash makes each marked call unknown, so only as many as can soon be sent are marked.
@@ -427,7 +427,7 @@ final class ServiceQueue {
     return hasPermit;
   }
 
-  private static boolean isOld(PendingCall call, long nowNanos) {
+  private static boolean exceedsQueueDelay(PendingCall call, long nowNanos) {
     return call.isResumed || nowNanos - call.submitNanos > MAX_FRESH_NANOS;
   }
 

@@ -328,7 +328,7 @@ public final class InvocationRecorder {
                 .formatted(failure.error(), hiddenCall.describeEffect());
     row.error = error;
     if (recovery != RunResult.Recovery.RETRY) {
-      row.isSuspended = true;
+      row.isPausedUntilCommand = true;
       journal.afterCommit(
           () ->
               KeyLogging.addInvocation(LOGGER.atWarn(), run.keyId, run.invocation)

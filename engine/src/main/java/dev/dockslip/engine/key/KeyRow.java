@@ -77,9 +77,9 @@ public final class KeyRow {
   public boolean isWaitingForCall;
 
   /** Whether an operator or a failure has paused the key. */
-  public boolean isSuspended;
+  public boolean isPausedUntilCommand;
 
-  /** Implies {@link #isSuspended}. */
+  /** Implies {@link #isPausedUntilCommand}. */
   public boolean isPausedByOperator;
 
   public int expiredCallCount;
@@ -121,7 +121,7 @@ public final class KeyRow {
     skipIndex = skipLength == 0 ? 0 : lastRecordIndex - reader.readVarint();
     hasOpenInvocation = (flags & HAS_OPEN_INVOCATION) != 0;
     isWaitingForCall = (flags & WAITING_FOR_CALL) != 0;
-    isSuspended = (flags & SUSPENDED) != 0;
+    isPausedUntilCommand = (flags & SUSPENDED) != 0;
     isPausedByOperator = (flags & PAUSED_BY_OPERATOR) != 0;
     inboxHead = reader.readVarint();
     inboxTail = reader.readVarint();
@@ -143,7 +143,7 @@ public final class KeyRow {
     int flags =
         (hasOpenInvocation ? HAS_OPEN_INVOCATION : 0)
             | (isWaitingForCall ? WAITING_FOR_CALL : 0)
-            | (isSuspended ? SUSPENDED : 0)
+            | (isPausedUntilCommand ? SUSPENDED : 0)
             | (isPausedByOperator ? PAUSED_BY_OPERATOR : 0)
             | (skipLength << SKIP_LENGTH_SHIFT);
     writer.writeVarint(lastRecordIndex).writeVarint(hintTime).writeByte(flags);
@@ -208,7 +208,7 @@ public final class KeyRow {
   }
 
   public boolean isPaused() {
-    return isSuspended || expiredCallCount > 0;
+    return isPausedUntilCommand || expiredCallCount > 0;
   }
 
   /** Returns whether a new input has to wait. */

@@ -97,7 +97,7 @@ public final class MessageSender {
         "suspected message loop: the key answers messages with messages, and its full inbox has grown to %d inputs of %d bytes"
             .formatted(row.getInboxSize(), row.inboxBytes);
     minInboxBytesByKey.remove(keyId);
-    row.isSuspended = true;
+    row.isPausedUntilCommand = true;
     row.error = error;
     context
         .journal()

@@ -353,7 +353,7 @@ final class Leadership implements LeaderHost {
     return isLeading
         && callDrain.allowsAttemptUntil(endNanos)
         && (splitDrain == null || splitDrain.allowsAttemptUntil(endNanos))
-        && hasRoomForResults();
+        && hasResultCapacity();
   }
 
   @Override
@@ -380,7 +380,7 @@ final class Leadership implements LeaderHost {
   }
 
   /** A result cannot be dropped, so its attempt waits while the rows or the disk are full. */
-  private boolean hasRoomForResults() {
+  private boolean hasResultCapacity() {
     PartitionShortage shortage = partition.getShortage();
     return engine.getCheckpointWaitNanos() == 0 && (shortage == null || !shortage.stopsHandlers());
   }
