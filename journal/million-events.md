@@ -132,3 +132,6 @@ rate between 1,000,000 and 2,000,000 events/s? What do the rebuilds cost that st
 
 **Question:** do 60 two-core nodes with the archive on lose nothing when all lose power at 150,000 events/s, and how soon have they caught up? One
 machine cannot drop unsynced writes, or run 240 partitions whose replicas all check the archive at once.
+
+**Questions for a second cluster:** the hosts set every figure of the first. What remains of the p99, and what ends the rate, on the least contended
+20 of 34 machines? How long does the rebuild take on five more of them, now that no handover interrupts a snapshot?
