@@ -22,6 +22,9 @@ final class MoveScheduler {
   /** The limit of the moves that one node receives, and of those that it sends as a leader. */
   static final int MAX_MOVES_PER_NODE = 2;
 
+  /** A node that replaces a dead one receives from both of its peers at their limit. */
+  static final int MAX_RECEIVED_REPAIRS = 2 * MAX_MOVES_PER_NODE;
+
   /**
    * A new node runs its handlers in the interpreter at first. So many of its moves are therefore
    * spaced out, unless they repair or drain. See journal/scaling.md.
@@ -36,6 +39,11 @@ final class MoveScheduler {
   private static final class Transfers {
     private final List<Integer> senderIds = new ArrayList<>();
     private final List<Integer> receiverIds = new ArrayList<>();
+    private final int maxReceivedCount;
+
+    Transfers(int maxReceivedCount) {
+      this.maxReceivedCount = maxReceivedCount;
+    }
 
     void addMove(int senderId, List<Integer> newIds) {
       senderIds.add(senderId);
@@ -49,7 +57,7 @@ final class MoveScheduler {
     boolean hasCapacity(int senderId, List<Integer> newIds) {
       return Collections.frequency(senderIds, senderId) < MAX_MOVES_PER_NODE
           && newIds.stream()
-              .allMatch(id -> Collections.frequency(receiverIds, id) < MAX_MOVES_PER_NODE);
+              .allMatch(id -> Collections.frequency(receiverIds, id) < maxReceivedCount);
     }
   }
 
@@ -101,8 +109,8 @@ final class MoveScheduler {
       long minTimeNanos) {
     // Repairs have their own limits, because a move that only balances can wait indefinitely.
     // No such move starts while a repair runs.
-    Transfers repairs = new Transfers();
-    Transfers all = new Transfers();
+    Transfers repairs = new Transfers(MAX_RECEIVED_REPAIRS);
+    Transfers all = new Transfers(MAX_MOVES_PER_NODE);
     for (Placement.Partition group : placement.listGroups()) {
       ReportTable.GroupReport report =
           group.isMoving() ? reports.findGroupReport(group.id(), minTimeNanos) : null;

@@ -63,6 +63,7 @@ final class ControllerTest {
     assertThat(placement.listGroups()).noneMatch(Placement.Partition::isMoving);
     assertThat(Placements.getMovedFraction(founding, placement)).isBetween(0.15, 0.2);
     assertThat(Placements.getMaxPeerCount(placement)).isEqualTo(2);
+    assertThat(maxJoiningCount).isEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
 
     List<Integer> lostIds = List.of(1, 500, 999);
     lostIds.forEach(runningIds::remove);
@@ -70,7 +71,7 @@ final class ControllerTest {
 
     assertThat(placement.listGroups())
         .allMatch(group -> !group.isMoving() && Collections.disjoint(group.replicas(), lostIds));
-    assertThat(maxJoiningCount).isEqualTo(MoveScheduler.MAX_MOVES_PER_NODE);
+    assertThat(maxJoiningCount).isLessThanOrEqualTo(MoveScheduler.MAX_RECEIVED_REPAIRS);
     Placements.assertSpreadOverZones(placement);
   }
 
@@ -225,6 +226,19 @@ final class ControllerTest {
     runFor(Duration.ofMinutes(4));
 
     assertThat(placement.listGroups(5)).as("replicas of the dead node").isEmpty();
+  }
+
+  @Test
+  void replacementOfADeadNodeReceivesFromBothPeersAtOnce() {
+    startCluster(3);
+    runningIds.remove(3);
+    runFor(Duration.ofMinutes(3));
+
+    runningIds.add(6);
+    runFor(Duration.ofMinutes(1));
+
+    assertThat(placement.listGroups(3)).isEmpty();
+    assertThat(maxJoiningCount).isEqualTo(MoveScheduler.MAX_RECEIVED_REPAIRS);
   }
 
   @Test
