@@ -82,10 +82,12 @@ final class LeaderChoice {
 
   /** A slow node stays in sync while its group has a leader, so that moves do not wait for it. */
   boolean avoidsLeadership(ReplicaListener stateMachine) {
-    return host.isHandingOver
-        || host.isDiskSpaceLow
-        || stateMachine.isStalled()
+    return cannotServe(stateMachine)
         || (host.slowNodeDetector.isSlow() && (raft.isLeader() || raft.getLeaderId() == 0));
+  }
+
+  private boolean cannotServe(ReplicaListener stateMachine) {
+    return host.isHandingOver || host.isDiskSpaceLow || stateMachine.isStalled();
   }
 
   void tick(ReplicaListener stateMachine) {
@@ -98,10 +100,18 @@ final class LeaderChoice {
     }
     List<Integer> successors = raft.listSuccessors();
     ticksWithoutSuccessor = successors.isEmpty() ? ticksWithoutSuccessor + 1 : 0;
-    if (!successors.isEmpty()) {
-      raft.transferLeadership(successors.get(group % successors.size()));
+    // Two slow nodes would pass the partition back and forth.
+    List<Integer> targets =
+        successors.stream()
+            .filter(
+                id ->
+                    cannotServe(stateMachine) || !host.slowNodeDetector.getPeerReport(id).isSlow())
+            .toList();
+    if (!targets.isEmpty()) {
+      raft.transferLeadership(targets.get(group % targets.size()));
       hasStartedHandover = host.isHandingOver;
-    } else if (raft.listHealthyFollowers().size() >= raft.getMembership().getQuorumSize()) {
+    } else if (successors.isEmpty()
+        && raft.listHealthyFollowers().size() >= raft.getMembership().getQuorumSize()) {
       host.slowNodeDetector.onSuccessorMissing(ticksWithoutSuccessor);
     }
   }

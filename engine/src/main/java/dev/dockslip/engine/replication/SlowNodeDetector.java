@@ -163,6 +163,7 @@ final class SlowNodeDetector {
         state != State.NORMAL || isReplayingLog,
         hasSteppedDown(),
         Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS,
+        isStarved(),
         idlePercent,
         TimeUnit.NANOSECONDS.toMillis(typicalDelayNanos),
         (long) ownBytesPerSecond / 1024,
@@ -207,6 +208,8 @@ final class SlowNodeDetector {
           isSlow()
               ? isDelayed && haveMostPeers(links, report -> isFaster(report, delayNanos))
               : isSaturated;
+      // Input stops waiting with the last partition, but the stolen time does not.
+      hasCause |= isStarved() && haveMostPeers(links, report -> !report.isStarved());
       // A restart of the hold would never end it on a machine with brief recurring delays.
       holdEndNanos += hasCause ? elapsedNanos : 0;
       continueHold(links, nowNanos);
@@ -226,15 +229,17 @@ final class SlowNodeDetector {
           TimeUnit.NANOSECONDS.toMillis(linkNanos));
     } else if (isSaturated && state == State.SATURATED) {
       shedder.shedPartitions(
-          peerId -> hasIdleCpus(getPeerReport(peerId)),
-          /* keepsBusiest= */ stolenPercent < MIN_STOLEN_PERCENT,
-          nowNanos);
+          peerId -> hasIdleCpus(getPeerReport(peerId)), /* keepsBusiest= */ !isStarved(), nowNanos);
     } else if (isSaturated && haveMostPeers(links, this::hasIdleCpus)) {
       startHold(State.SATURATED, nowNanos);
       LOGGER.warn(
           "Node {} is saturated with {}% of its CPU time idle, and hands partitions to peers that have more",
           host.nodeId, idlePercent);
     }
+  }
+
+  private boolean isStarved() {
+    return stolenPercent >= MIN_STOLEN_PERCENT;
   }
 
   private void sampleDelays(long nowNanos) {

@@ -9,6 +9,7 @@ import dev.dockslip.protocol.ByteWriter;
  * @param isSlow whether the sender should be given no partition
  * @param hasSteppedDown whether it has just stepped down, so that its queued appends are obsolete
  * @param isOverloaded whether its input waits
+ * @param isStarved whether its host withholds much of its CPU time
  * @param idlePercent the idle time of its CPUs, or 0 if that is unknown
  * @param delayMillis the typical delay of the sender's disk, CPU or links, whichever is longest
  * @param kibibytesPerSecond the most that one of its links has recently carried without a delay
@@ -18,15 +19,17 @@ record SpeedReport(
     boolean isSlow,
     boolean hasSteppedDown,
     boolean isOverloaded,
+    boolean isStarved,
     int idlePercent,
     long delayMillis,
     long kibibytesPerSecond,
     long narrowLinkDelayMillis) {
-  static final SpeedReport IDLE = new SpeedReport(false, false, false, 0, 0, 0, 0);
+  static final SpeedReport IDLE = new SpeedReport(false, false, false, false, 0, 0, 0, 0);
 
   private static final int SLOW = 1;
   private static final int STEPPED_DOWN = 2;
   private static final int OVERLOADED = 4;
+  private static final int STARVED = 8;
 
   static SpeedReport read(ByteReader reader) {
     int flags = reader.readByte();
@@ -34,6 +37,7 @@ record SpeedReport(
         (flags & SLOW) != 0,
         (flags & STEPPED_DOWN) != 0,
         (flags & OVERLOADED) != 0,
+        (flags & STARVED) != 0,
         reader.readByte(),
         reader.readVarint(),
         reader.readVarint(),
@@ -49,7 +53,8 @@ record SpeedReport(
         .writeByte(
             (isSlow ? SLOW : 0)
                 | (hasSteppedDown ? STEPPED_DOWN : 0)
-                | (isOverloaded ? OVERLOADED : 0))
+                | (isOverloaded ? OVERLOADED : 0)
+                | (isStarved ? STARVED : 0))
         .writeByte(idlePercent)
         .writeVarint(delayMillis)
         .writeVarint(kibibytesPerSecond)

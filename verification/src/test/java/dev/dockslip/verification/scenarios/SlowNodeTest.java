@@ -149,6 +149,30 @@ class SlowNodeTest extends LoadScenario {
   }
 
   @Test
+  void twoSlowNodesDoNotPassAPartitionBackAndForth() {
+    foundingNodeCount = 4;
+    partitionCount = 4;
+    startLoad();
+    // These two replicate every partition, so each has two further peers that are not slow.
+    List<SimulatedNode> slowNodes = cluster.getNodes().subList(1, 3);
+    for (SimulatedNode node : slowNodes) {
+      setFault(Fault.SLOW_DISK, node, true);
+      waitUntil("the node is held as slow", node::isHeldAsSlow);
+      setFault(Fault.SLOW_DISK, node, false);
+      runFor(Duration.ofSeconds(1));
+    }
+
+    cluster.getNodes().getFirst().setDiskSpaceLow(true);
+    runFor(Duration.ofSeconds(2));
+    List<Long> terms = listTerms();
+    runFor(Duration.ofSeconds(2));
+
+    assertThat(slowNodes).allMatch(SimulatedNode::isHeldAsSlow);
+    assertThat(slowNodes).anyMatch(node -> countLedPartitions(node) > 0);
+    assertThat(listTerms()).isEqualTo(terms);
+  }
+
+  @Test
   void nodeThatIsSlowOnlyWhileItLeadsReturnsLessAndLessOften() {
     startLoad();
     SimulatedNode node = findLeader();
@@ -199,7 +223,25 @@ class SlowNodeTest extends LoadScenario {
 
     assertThat(countLedPartitions(node)).isEqualTo(expectedCount);
     node.setWorkerCosts(new SimulatedWorkerScheduler.Costs(0, 0));
+    node.repeatCpuSample(new CpuSample(0, 0));
     waitUntil("the node has all its partitions", () -> countLedPartitions(node) == 4);
+  }
+
+  @Test
+  void saturatedNodeTakesNoPartitionBackUntilItsPeersTimeIsStolenToo() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    cluster.getNodes().forEach(each -> each.repeatCpuSample(new CpuSample(60, 0)));
+    node.repeatCpuSample(new CpuSample(0, 50));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5));
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+
+    node.setWorkerCosts(new SimulatedWorkerScheduler.Costs(0, 0));
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(countLedPartitions(node)).isZero();
+    cluster.getNodes().forEach(each -> each.repeatCpuSample(new CpuSample(30, 50)));
+    waitUntil("the node leads again", () -> countLedPartitions(node) == 1);
   }
 
   private static SimulatedWorkerScheduler.Costs createCosts(int capacityPerSecond) {

@@ -63,6 +63,7 @@ public final class SimulatedNode {
   private long clockOffsetNanos;
   private long maxRowBytes = Long.MAX_VALUE;
   private boolean warmsUpHandlers;
+  private int cpuSampleGeneration;
   private long diskDelayNanos;
   private long diskStalledUntilNanos;
   private long extraSyncCount;
@@ -327,10 +328,16 @@ public final class SimulatedNode {
     return requireNonNull(node).getMetrics();
   }
 
-  /** Makes the running process take {@code sample} again and again. */
+  /** Makes the running process take {@code sample} at each tick, instead of an earlier one. */
   public void repeatCpuSample(CpuSample sample) {
-    requireNonNull(node).getReplication().addCpuSample(sample);
-    requireNonNull(process).schedule(Timeouts.TICK, () -> repeatCpuSample(sample));
+    repeatCpuSample(sample, ++cpuSampleGeneration);
+  }
+
+  private void repeatCpuSample(CpuSample sample, int generation) {
+    if (generation == cpuSampleGeneration) {
+      requireNonNull(node).getReplication().addCpuSample(sample);
+      requireNonNull(process).schedule(Timeouts.TICK, () -> repeatCpuSample(sample, generation));
+    }
   }
 
   /** Makes this process, and every later one, warm up its handlers until it leads. */
