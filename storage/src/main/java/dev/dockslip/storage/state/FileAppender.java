@@ -9,13 +9,17 @@ import java.nio.file.StandardOpenOption;
 
 /** Writes a new file through a buffer. Methods throw {@link UncheckedIOException}. */
 final class FileAppender implements AutoCloseable {
-  private static final int BUFFER_BYTES = 256 << 10;
+  /**
+   * Every write but the last is a multiple of this, so that the page cache can allocate its memory
+   * in pieces of that size. See journal/replica-costs.md.
+   */
+  static final int CHUNK_BYTES = 256 << 10;
 
   /** Bounds the writes behind which an fsync of the write-ahead log can queue. */
   private static final int MAX_UNSYNCED_BYTES = 2 << 20;
 
   private final FileChannel channel;
-  private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private ByteBuffer buffer = ByteBuffer.allocate(CHUNK_BYTES + CHUNK_BYTES / 4);
   private int unsyncedBytes;
 
   FileAppender(Path path) {
@@ -28,11 +32,11 @@ final class FileAppender implements AutoCloseable {
 
   /** Returns the buffer, to which {@code byteCount} bytes may be appended until the next call. */
   ByteBuffer reserveBytes(int byteCount) {
+    if (buffer.position() >= CHUNK_BYTES) {
+      writeBytes(buffer.position() - buffer.position() % CHUNK_BYTES, MAX_UNSYNCED_BYTES);
+    }
     if (buffer.remaining() < byteCount) {
-      writeBuffer(MAX_UNSYNCED_BYTES);
-      if (buffer.capacity() < byteCount) {
-        buffer = ByteBuffer.allocate(byteCount);
-      }
+      buffer = ByteBuffer.allocate(CHUNK_BYTES + byteCount).put(buffer.flip());
     }
     return buffer;
   }
@@ -45,7 +49,7 @@ final class FileAppender implements AutoCloseable {
 
   /** Makes all appended bytes durable. */
   void sync() {
-    writeBuffer(0);
+    writeBytes(buffer.position(), /* minBytesToSync= */ 0);
   }
 
   @Override
@@ -57,12 +61,13 @@ final class FileAppender implements AutoCloseable {
     }
   }
 
-  private void writeBuffer(int minBytesToSync) {
+  /** Writes the buffer's first {@code byteCount} bytes, and keeps the others. */
+  private void writeBytes(int byteCount, int minBytesToSync) {
     try {
-      for (buffer.flip(); buffer.hasRemaining(); ) {
-        unsyncedBytes += channel.write(buffer);
+      for (ByteBuffer bytes = buffer.slice(0, byteCount); bytes.hasRemaining(); ) {
+        unsyncedBytes += channel.write(bytes);
       }
-      buffer.clear();
+      buffer.flip().position(byteCount).compact();
       if (unsyncedBytes >= minBytesToSync) {
         channel.force(/* metaData= */ false);
         unsyncedBytes = 0;
