@@ -24,13 +24,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The emits of one output, or the messages to one partition, numbered from 1 without gaps. They are
- * stored as rows, a block per log entry, until every subscriber has acknowledged them. Most blocks
- * are deleted before a checkpoint; the rest go to disk and into snapshots like any other row, so a
- * lagging subscriber never pins the log.
+ * stored as rows, in blocks of one log entry each, until every subscriber has acknowledged them.
+ * Most blocks are deleted before a checkpoint; the rest go to disk and into snapshots like any
+ * other row, so a lagging subscriber never pins the log.
  */
 public final class EmitStream {
   /** Bounds the search for the block that holds a sequence. */
   private static final int MAX_BLOCK_EMIT_COUNT = 1024;
+
+  /**
+   * A block ends once its entry has grown by this much. Emits repeat parts of their records, and
+   * LZ4 refers back by at most 64 KiB. See journal/replica-costs.md.
+   */
+  private static final int MAX_BLOCK_SPAN_BYTES = 32 << 10;
+
+  /** A smaller block would not save what its row costs. */
+  private static final int MIN_EARLY_BLOCK_BYTES = 4 << 10;
 
   /** An upper bound on the encoding of a row or a cursor, apart from names and emits. */
   private static final int ROW_OVERHEAD_BYTES = 64;
@@ -65,6 +74,9 @@ public final class EmitStream {
 
   private int openEmitCount;
   private int lastBlockBytes;
+
+  /** The size of the open entry when {@link #openBlock} began. */
+  private long blockStartEntryBytes;
 
   private int streamRowBytes;
   private boolean isChanged;
@@ -172,6 +184,7 @@ public final class EmitStream {
       openBlock = new ByteWriter(lastBlockBytes + lastBlockBytes / 4);
       history.assignId(lastSequence + 1, ownHistoryId);
       markChanged();
+      blockStartEntryBytes = journal.getOpenEntryBytes();
     }
     int previousBytes = openBlock.getSize();
     emit.writeTo(openBlock);
@@ -185,7 +198,8 @@ public final class EmitStream {
             byteCount + (openEmitCount == 0 ? blockOverheadBytes : 0),
             () -> createBlockKey(blockStart));
     lastSequence++;
-    if (++openEmitCount == MAX_BLOCK_EMIT_COUNT || openBlock.getSize() >= limits.maxBlockBytes()) {
+    openEmitCount++;
+    if (isBlockComplete(openBlock.getSize())) {
       closeBlock(openBlock);
     }
     return byteCount;
@@ -300,6 +314,13 @@ public final class EmitStream {
       journal.reserveBytes(streamRowBytes + 2L * (name.length() + ROW_OVERHEAD_BYTES));
       listener.onChanged(this);
     }
+  }
+
+  private boolean isBlockComplete(int blockBytes) {
+    return openEmitCount == MAX_BLOCK_EMIT_COUNT
+        || blockBytes >= limits.maxBlockBytes()
+        || (blockBytes >= MIN_EARLY_BLOCK_BYTES
+            && journal.getOpenEntryBytes() - blockStartEntryBytes >= MAX_BLOCK_SPAN_BYTES);
   }
 
   /** A block's row is its emits followed by their count, keyed by its first sequence. */

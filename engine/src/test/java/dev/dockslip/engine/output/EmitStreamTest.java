@@ -7,6 +7,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
@@ -112,6 +113,40 @@ class EmitStreamTest implements EmitStream.Listener {
 
     assertThat(index).isEqualTo(602);
     assertThat(stream.getTrimmedSequence()).isEqualTo(600);
+  }
+
+  @Test
+  void emitsOfALargeEntryAreCompressedAgainstTheirRecords() {
+    SplittableRandom random = new SplittableRandom(1);
+    EmitStream stream = loadStream();
+    int recordCount = 1_000;
+    int payloadBytes = 200;
+    for (int count = 0; count < recordCount; count++) {
+      byte[] payload = new byte[payloadBytes];
+      random.nextBytes(payload);
+      journal.beginRecord(new ByteWriter().writeRaw(new byte[100]).writeRaw(payload));
+      stream.append(new KeyId("item", "key"), new Emit("item", "key", ++emitCount, payload));
+      journal.endRecord();
+    }
+    stream.flush();
+
+    assertThat(journal.sealEntry().get()).hasSizeLessThan(recordCount * payloadBytes * 5 / 4);
+    journal.onEntryCommitted(1);
+    assertThat(readSequences(stream, 0, Integer.MAX_VALUE))
+        .isEqualTo(LongStream.rangeClosed(1, recordCount).boxed().toList());
+  }
+
+  @Test
+  void fewEmitsBetweenLargeRecordsShareABlock() {
+    EmitStream stream = loadStream();
+    for (int count = 0; count < 10; count++) {
+      journal.beginRecord(new ByteWriter().writeRaw(new byte[40_000]));
+      appendEmits(stream, 1, 10);
+      journal.endRecord();
+    }
+    commitChanges(stream);
+
+    assertThat(readSequences(stream, 0, /* maxBytes= */ 1)).hasSize(10);
   }
 
   @Override
