@@ -2,7 +2,6 @@ package dev.dockslip.storage.state;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -28,8 +27,17 @@ final class RowCompressor {
   private static final int TABLE_BITS = 13;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** The distance between probes, and the shortest match. See journal/follower-path.md. */
-  private static final int STEP_BYTES = Long.BYTES;
+  /** A shorter match saves at most one byte. */
+  private static final int MIN_MATCH_BYTES = 6;
+
+  /** Shifts all but the first {@link #MIN_MATCH_BYTES} out of a word. */
+  private static final int PREFIX_SHIFT = (Long.BYTES - MIN_MATCH_BYTES) * Byte.SIZE;
+
+  /** The distance between probes. See journal/replica-costs.md. */
+  private static final int STEP_BYTES = 2;
+
+  /** The distance after a sequence without a match, which bounds the work on random bytes. */
+  private static final int LONG_STEP_BYTES = Long.BYTES;
 
   private final byte[] dictionary = new byte[MAX_DICTIONARY_BYTES];
   private final short[] offsetsByHash = new short[1 << TABLE_BITS];
@@ -60,42 +68,73 @@ final class RowCompressor {
     return Arrays.copyOf(dictionary, dictionaryBytes);
   }
 
-  void compress(byte[] source, int offset, int length, ByteBuffer target) {
+  /**
+   * Writes the sequences to {@code target}, which has room for {@link #getMaxCompressedLength}
+   * bytes at {@code targetOffset}, and returns their end offset.
+   */
+  int compress(byte[] source, int offset, int length, byte[] target, int targetOffset) {
     addSample(source, offset, length);
     int end = offset + length;
+    int output = targetOffset;
+    int stepBytes = STEP_BYTES;
     for (int position = offset; position < end; ) {
       int start = position;
       int literalEnd = Math.min(end, start + MAX_RUN_LENGTH);
       int searchEnd = Math.min(literalEnd, end - Long.BYTES + 1);
       int matchOffset = 0;
       int matchLength = 0;
-      for (; position < searchEnd; position += STEP_BYTES) {
+      for (; position < searchEnd; position += stepBytes) {
         long word = (long) WORD.get(source, position);
-        matchOffset = offsetsByHash[hashWord(word)];
-        if (word == (long) WORD.get(dictionary, matchOffset)) {
-          while (position > start
-              && matchOffset > 0
-              && source[position - 1] == dictionary[matchOffset - 1]) {
-            position--;
-            matchOffset--;
-          }
+        int candidate = offsetsByHash[hashPrefix(word)];
+        if ((word ^ (long) WORD.get(dictionary, candidate)) << PREFIX_SHIFT == 0) {
+          int earlierCount =
+              Math.min(position - start, measureEarlierMatch(source, position, candidate));
+          position -= earlierCount;
+          matchOffset = candidate - earlierCount;
           matchLength = measureMatch(source, position, end, matchOffset);
           break;
         }
       }
       position = matchLength == 0 ? literalEnd : position;
-      target.put((byte) (position - start)).put(source, start, position - start);
-      target.put((byte) matchLength).putShort((short) matchOffset);
+      target[output++] = (byte) (position - start);
+      System.arraycopy(source, start, target, output, position - start);
+      output += position - start;
+      target[output++] = (byte) matchLength;
+      target[output++] = (byte) (matchOffset >>> Byte.SIZE);
+      target[output++] = (byte) matchOffset;
       position += matchLength;
+      stepBytes = matchLength == 0 ? LONG_STEP_BYTES : STEP_BYTES;
     }
+    return output;
+  }
+
+  /** Returns how many of the 8 bytes before both positions match, without a loop to mispredict. */
+  private int measureEarlierMatch(byte[] source, int position, int matchOffset) {
+    if (position < Long.BYTES || matchOffset < Long.BYTES) {
+      return 0;
+    }
+    long difference =
+        (long) WORD.get(source, position - Long.BYTES)
+            ^ (long) WORD.get(dictionary, matchOffset - Long.BYTES);
+    return Long.numberOfLeadingZeros(difference) / Byte.SIZE;
   }
 
   private int measureMatch(byte[] source, int position, int end, int matchOffset) {
     int limit = Math.min(MAX_RUN_LENGTH, Math.min(end - position, dictionaryBytes - matchOffset));
-    int mismatch =
-        Arrays.mismatch(
-            source, position, position + limit, dictionary, matchOffset, matchOffset + limit);
-    return mismatch < 0 ? limit : mismatch;
+    int length = 0;
+    while (length + Long.BYTES <= limit) {
+      long difference =
+          (long) WORD.get(source, position + length)
+              ^ (long) WORD.get(dictionary, matchOffset + length);
+      if (difference != 0) {
+        return length + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+      }
+      length += Long.BYTES;
+    }
+    while (length < limit && source[position + length] == dictionary[matchOffset + length]) {
+      length++;
+    }
+    return length;
   }
 
   private void addSample(byte[] source, int offset, int length) {
@@ -103,11 +142,11 @@ final class RowCompressor {
     dictionaryBytes = Math.min(MAX_DICTIONARY_BYTES, start + Math.min(length, MAX_SAMPLE_BYTES));
     System.arraycopy(source, offset, dictionary, start, dictionaryBytes - start);
     for (int position = start; position + Long.BYTES <= dictionaryBytes; position++) {
-      offsetsByHash[hashWord((long) WORD.get(dictionary, position))] = (short) position;
+      offsetsByHash[hashPrefix((long) WORD.get(dictionary, position))] = (short) position;
     }
   }
 
-  private static int hashWord(long word) {
-    return (int) ((word * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
+  private static int hashPrefix(long word) {
+    return (int) (((word << PREFIX_SHIFT) * HASH_MULTIPLIER) >>> (Long.SIZE - TABLE_BITS));
   }
 }

@@ -36,6 +36,7 @@ final class SegmentWriter {
   }
 
   /** Appends {@code row}, which is no tombstone. The segment must not be full. */
+  @SuppressWarnings("ByteBufferBackingArray") // FileAppender allocates the buffer.
   void addRow(PointRow row) {
     int contentBytes = row.keyLength() + row.valueLength();
     ByteBuffer buffer =
@@ -43,7 +44,9 @@ final class SegmentWriter {
             RowSegment.ROW_HEADER_BYTES + RowCompressor.getMaxCompressedLength(contentBytes));
     int offset = buffer.position();
     buffer.putInt(0).putInt(row.keyLength()).putInt(row.valueLength());
-    compressor.compress(row.buffer(), row.keyOffset(), contentBytes, buffer);
+    buffer.position(
+        compressor.compress(
+            row.buffer(), row.keyOffset(), contentBytes, buffer.array(), buffer.position()));
     buffer.putInt(offset, file.computeChecksumFrom(offset + Integer.BYTES));
     rowCount++;
     totalRowBytes += buffer.position() - offset;

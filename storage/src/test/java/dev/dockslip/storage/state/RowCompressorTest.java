@@ -3,7 +3,6 @@ package dev.dockslip.storage.state;
 import static dev.dockslip.storage.state.TestRows.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -40,6 +39,21 @@ final class RowCompressorTest {
     assertThat(compressAndVerify(rows)).isLessThan(1000 * 30);
   }
 
+  @Test
+  void shortFieldsBetweenRandomBytesAreMatched() {
+    List<byte[]> rows = new ArrayList<>();
+    for (int count = 0; count < 1000; count++) {
+      byte[] row = new byte[160];
+      random.nextBytes(row);
+      for (int offset = 3; offset < row.length; offset += 16) {
+        Arrays.fill(row, offset, offset + 8, (byte) offset);
+      }
+      rows.add(row);
+    }
+
+    assertThat(compressAndVerify(rows)).isLessThan(1000 * 140);
+  }
+
   private static byte[] createRow(long id) {
     return toBytes("a header that every row of this kind has " + HexFormat.of().toHexDigits(id));
   }
@@ -49,9 +63,8 @@ final class RowCompressorTest {
     RowCompressor compressor = new RowCompressor();
     List<byte[]> compressed = new ArrayList<>();
     for (byte[] row : rows) {
-      ByteBuffer buffer = ByteBuffer.allocate(RowCompressor.getMaxCompressedLength(row.length));
-      compressor.compress(row, 0, row.length, buffer);
-      compressed.add(Arrays.copyOf(buffer.array(), buffer.position()));
+      byte[] target = new byte[RowCompressor.getMaxCompressedLength(row.length)];
+      compressed.add(Arrays.copyOf(target, compressor.compress(row, 0, row.length, target, 0)));
     }
     byte[] dictionary = compressor.copyDictionary();
     for (int index = 0; index < rows.size(); index++) {
