@@ -25,6 +25,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Changed ordered rows in memory](ordered-rows.md)
 - [Materializing state on followers](follower-state.md)
 - [The followers' path](follower-path.md)
+- [What three replicas cost](replica-costs.md)
 - [When checkpoints run](checkpoint-scheduling.md)
 - [Encoding records: full values or deltas, and compression](record-encoding.md)
 - [Invocation records: logical or physical](invocation-records.md)
