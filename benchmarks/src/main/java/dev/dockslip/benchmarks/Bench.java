@@ -1,13 +1,13 @@
 package dev.dockslip.benchmarks;
 
 import dev.dockslip.benchmarks.load.RateResult;
-import dev.dockslip.benchmarks.resources.Tools;
 import dev.dockslip.benchmarks.verify.Violations;
 import dev.dockslip.benchmarks.workload.Distribution;
 import dev.dockslip.client.ClientConfiguration;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.examples.freight.FreightApplication;
 import dev.dockslip.examples.freight.mock.MockProcess;
+import dev.dockslip.server.cluster.CpuAffinity;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
@@ -42,7 +42,7 @@ final class Bench {
 
   List<BenchReport> run() throws IOException, InterruptedException {
     if (options.clientCores != null) {
-      Tools.pinCurrentProcess(options.clientCores);
+      CpuAffinity.pinProcess(ProcessHandle.current().pid(), options.clientCores);
     }
     try (RunDirectory directory = new RunDirectory(options.dataDirectory, "bench-");
         MockProcess services = startServices(directory)) {

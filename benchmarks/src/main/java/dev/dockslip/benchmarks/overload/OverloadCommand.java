@@ -3,8 +3,8 @@ package dev.dockslip.benchmarks.overload;
 import static dev.dockslip.benchmarks.load.OptionRanges.checkRange;
 
 import dev.dockslip.benchmarks.RunDirectory;
-import dev.dockslip.benchmarks.resources.Tools;
 import dev.dockslip.benchmarks.verify.Violations;
+import dev.dockslip.server.cluster.CpuAffinity;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalClusterBuilder;
@@ -112,7 +112,7 @@ public final class OverloadCommand implements Callable<Integer> {
     checkRange("--duration", durationSeconds, 1, 3600);
     checkRange("--max-backlog", maxBacklogSeconds, 1, 120);
     if (clientCores != null) {
-      Tools.pinCurrentProcess(clientCores);
+      CpuAffinity.pinProcess(ProcessHandle.current().pid(), clientCores);
     }
     Violations violations = new Violations();
     try (RunDirectory directory = new RunDirectory(dataDirectory, "overload-");

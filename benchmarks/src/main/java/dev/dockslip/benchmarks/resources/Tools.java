@@ -8,12 +8,6 @@ import java.io.IOException;
 public final class Tools {
   private Tools() {}
 
-  /** Pins this JVM to {@code cores}. Later threads and child processes inherit that. */
-  public static void pinCurrentProcess(String cores) throws IOException, InterruptedException {
-    String pid = Long.toString(ProcessHandle.current().pid());
-    runTool("taskset", "--all-tasks", "--cpu-list", "--pid", cores, pid);
-  }
-
   /** Returns the output of {@code command}, which must succeed. */
   public static String runTool(String... command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.chaos.fault;
 
+import dev.dockslip.server.cluster.CpuAffinity;
 import dev.dockslip.server.cluster.LocalNode;
 import dev.dockslip.verification.chaos.history.RunClock;
 import java.io.IOException;
@@ -41,15 +42,14 @@ public final class CpuFaults {
 
   /** Leaves the node one core, which busy processes share. Needs Linux's {@code taskset}. */
   public static Runnable pinToContendedCore(LocalNode node) {
-    String output = ShellCommand.runCommand("taskset", "--cpu-list", "--pid", node.getPid());
-    String cores = output.substring(output.lastIndexOf(':') + 1).strip();
+    String cores = CpuAffinity.readCores(node.getPid());
     String core = cores.split("[,-]", -1)[0];
     List<Process> competitors =
         Stream.generate(() -> startBusyProcess(core)).limit(BUSY_PROCESS_COUNT).toList();
-    setCores(node, core);
+    CpuAffinity.pinProcess(node.getPid(), core);
     return () -> {
       competitors.forEach(Process::destroy);
-      setCores(node, cores);
+      CpuAffinity.pinProcess(node.getPid(), cores);
     };
   }
 
@@ -61,9 +61,5 @@ public final class CpuFaults {
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot run taskset", exception);
     }
-  }
-
-  private static void setCores(LocalNode node, String cores) {
-    ShellCommand.runCommand("taskset", "--all-tasks", "--cpu-list", "--pid", cores, node.getPid());
   }
 }
