@@ -219,7 +219,7 @@ class BenchCommandTest {
             .applicationProvider(FleetApplication.class)
             .applicationProperty(
                 FleetApplication.RULES,
-                new FleetRules(180_000, true, 8, false, 0, 2, 0).formatJson())
+                new FleetRules(180_000, true, 8, false, 0, 2, 0, 0).formatJson())
             .applicationProperty(
                 FreightApplication.SERVICES_URL,
                 "http://127.0.0.1:%d,http://127.0.0.1:%d".formatted(firstPort, firstPort + 1))
@@ -271,7 +271,7 @@ class BenchCommandTest {
             "--print-rules");
 
     assertThat(FleetRules.parseJson(run.parseJsonLines().getFirst().toString()))
-        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2, 0));
+        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2, 0, 0));
   }
 
   @Test

@@ -57,6 +57,12 @@ public final class FleetOptions {
   int maxListLength;
 
   @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "Each booking sets the search attribute lane to one of N integers from 0.")
+  int laneCount;
+
+  @Option(
       names = "--turnover-interval",
       paramLabel = "N",
       description =
@@ -113,6 +119,7 @@ public final class FleetOptions {
     OptionRanges.checkRange(
         "--untouched-values", untouchedValueCount, 0, FleetApplication.MAX_DOCUMENT_COUNT);
     OptionRanges.checkRange("--hub-call-interval", hubCallInterval, 0, 1_000_000);
+    OptionRanges.checkRange("--lanes", laneCount, 0, Workload.MAX_KEY_COUNT);
     OptionRanges.checkRange("--large-value", largeValueBytes, 0, 500_000);
     OptionRanges.checkRange("--growing-list", maxListLength, 0, 20_000);
     OptionRanges.checkRange("--turnover-interval", turnoverInterval, 2, Integer.MAX_VALUE);

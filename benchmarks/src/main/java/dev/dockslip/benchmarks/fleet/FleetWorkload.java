@@ -101,7 +101,8 @@ public final class FleetWorkload {
             options.largeValueBytes > 0,
             options.maxListLength,
             generator.count(),
-            options.hubCallInterval);
+            options.hubCallInterval,
+            options.laneCount);
   }
 
   public GeneratorId getGeneratorId() {

@@ -7,6 +7,7 @@ import static dev.dockslip.benchmarks.fleet.application.FleetApplication.ROUTE;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.STATE;
 import static dev.dockslip.benchmarks.fleet.application.FleetApplication.STOPS;
 
+import dev.dockslip.api.Attribute;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.FiredTimer;
 import dev.dockslip.api.KeyedHandler;
@@ -17,12 +18,19 @@ import java.util.List;
 
 /** Handles the events and timers of one shipment. */
 final class FleetHandler implements KeyedHandler<FleetEvent> {
+  private static final Attribute<Long> LANE = Attribute.ofInteger("lane");
+
   private final FleetRules rules;
   private final List<FleetApplication.Endpoints> endpointsByGenerator;
 
   FleetHandler(FleetRules rules, List<FleetApplication.Endpoints> endpointsByGenerator) {
     this.rules = rules;
     this.endpointsByGenerator = endpointsByGenerator;
+  }
+
+  @Override
+  public List<Attribute<?>> getAttributes() {
+    return rules.laneCount() > 0 ? List.of(LANE) : List.of();
   }
 
   @Override
@@ -91,8 +99,12 @@ final class FleetHandler implements KeyedHandler<FleetEvent> {
     return endpointsByGenerator.get(rules.findGeneratorIndex(key));
   }
 
-  private static void storeBooking(Context context, FleetEvent.Booking booking) {
+  private void storeBooking(Context context, FleetEvent.Booking booking) {
     context.state(LOAD).set(booking.load());
+    if (rules.laneCount() > 0) {
+      long shipmentNumber = ShipmentIds.parseShipmentNumber(context.key());
+      context.attribute(LANE).set(shipmentNumber % rules.laneCount());
+    }
     for (Load.Stop stop : booking.load().stops()) {
       context.state(STOPS).put(stop.facilityId(), StopProgress.UNVISITED);
     }

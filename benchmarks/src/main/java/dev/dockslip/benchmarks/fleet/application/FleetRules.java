@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param maxRouteLength the most positions in a {@link Route}; 0 to store none
  * @param generatorCount each generator has its own output and services
  * @param hubCallInterval one in this many events of the first hub makes a call; 0 for none
+ * @param laneCount the values of the search attribute {@code lane}; 0 to declare no attribute
  */
 public record FleetRules(
     long milestonePeriodMs,
@@ -22,7 +23,8 @@ public record FleetRules(
     boolean revisesManifest,
     int maxRouteLength,
     int generatorCount,
-    int hubCallInterval) {
+    int hubCallInterval,
+    int laneCount) {
   public static final int FIRINGS_PER_TEXT = 25;
   public static final String CHECK_IN_TIMER = "check-in";
   public static final Duration CHECK_IN_INTERVAL = Duration.ofHours(2);
