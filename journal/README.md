@@ -123,6 +123,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Baseline](baseline.md)
 - [The benchmark's load generator](benchmark-generator.md)
 - [The fleet workload](fleet.md)
+- [Figures of earlier versions](earlier-figures.md)
 - [Tuning the main job](performance-tuning.md)
 - [The leader's path](leader-path.md)
 - [The throughput of one key](hot-key-throughput.md)

@@ -82,7 +82,7 @@ pass, by changing its history. Seed 1002 then showed the cause: the timer waited
 
 ## On real processes
 
-[Performance](../docs/performance.md#overload) has the matrix, at `a7012148`. The headline case ran alternately with the release, for 60 s of overload each:
+[The earlier figures](earlier-figures.md#overload) have the matrix, at `a7012148`. The headline case ran alternately with the release, for 60 s of overload each:
 Java clients, trivial handlers, 12 partitions. Each list is in the order of the runs.
 
 | | `57d229ee` | `a7012148` | required |
