@@ -10,7 +10,7 @@ readonly SERVER_CORES=${SERVER_CORES:-0-7} CLIENT_CORES=${CLIENT_CORES:-8-15}
 readonly LONG_COMMITS="COMMIT_INTERVAL_MS=1000 LINGER_MS=1000 INPUT_LINGER_MS=100 EMIT_FETCH_WAIT_MS=100"
 
 # Usage: run_kafka_fleet MODE NOMINAL_RATE TRIAL_SETTINGS
-# FLEET_OPTIONS, NOMINAL_RATE and SHIPMENT_STORE may be set in the environment.
+# DURATION_SECONDS, FLEET_OPTIONS, NOMINAL_RATE and SHIPMENT_STORE may be set in the environment.
 run_kafka_fleet() {
   local memory="SHIPMENT_STORE=memory STREAMS_HEAP=7g BLOCK_CACHE_MIB=4096"
   if [[ ${SHIPMENT_STORE:-} == rocksdb ]]; then
@@ -18,7 +18,7 @@ run_kafka_fleet() {
   fi
   local batches="COMMIT_INTERVAL_MS=3000 LINGER_MS=3000 INPUT_LINGER_MS=1000 EMIT_FETCH_WAIT_MS=300"
   FLEET_OPTIONS="--nominal-rate ${NOMINAL_RATE:-$2} ${FLEET_OPTIONS:-}" \
-    kafka-streams/run.sh $SERVER_CORES $CLIENT_CORES max fleet 60 "$1" \
+    kafka-streams/run.sh $SERVER_CORES $CLIENT_CORES max fleet "${DURATION_SECONDS:-60}" "$1" \
     "$memory $batches MAX_IN_FLIGHT=1500000 WARMUP_SECONDS=20 $3"
 }
 
@@ -46,7 +46,7 @@ case "${1:-}" in
       run_kafka_fleet default-no-calls 280000 "PARTITIONS=12 MEMTABLE_MIB=64 COMMIT_INTERVAL_MS=1000"
     ;;
   fleet-kafka-streams-fsync)
-    REPLICA_FETCHERS=2 IO_THREADS=8 run_kafka_fleet fsync 170000 "PARTITIONS=128"
+    REPLICA_FETCHERS=2 IO_THREADS=8 run_kafka_fleet fsync 220000 "PARTITIONS=128"
     ;;
   restate)
     WARMUP_SECONDS=30 restate/run.sh $SERVER_CORES $CLIENT_CORES 1000,1500,max skewed 60
