@@ -126,6 +126,7 @@ One entry per design decision, with the options tried and their numbers. [`bugs/
 - [Figures of earlier versions](earlier-figures.md)
 - [Tuning the main job](performance-tuning.md)
 - [The leader's path](leader-path.md)
+- [Where the time of the main job goes](time-breakdown.md)
 - [The throughput of one key](hot-key-throughput.md)
 - [Workloads that the engine was not tuned for](other-workloads.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
