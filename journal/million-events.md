@@ -90,9 +90,8 @@ One build switched `WriteCoalescer` every 10 s, at 250,000 events/s from 12 clie
 That saves 12% of a node. The clients' latency varied too much with the hosts to show the price, which is by design an eighth of the response time on
 average. We kept the shorter delay for that reason. **One machine was not measured.**
 
-**It is not in the client**, but in `experiments/write-coalescing`. Its shifted timing exposed two bugs in `SimulationTest`, both now
-fixed: a restore across a split, and a healthy disk that counted as slow. We wrongly blamed it for a third failure, which was the simulator's own. Before it is applied, it needs a
-comparison on one machine, and a simulation run.
+It is now in the client. Its shifted timing exposed two bugs in `SimulationTest`, both fixed: a restore across a split, and a healthy disk that
+counted as slow. We wrongly blamed it for a third failure, which was the simulator's own.
 
 | not built | why |
 | --- | --- |
@@ -125,13 +124,112 @@ The rates give 88%, which overstates it: during the first run, the training of t
 
 ## Where the time goes
 
-**Questions for twelve 8-core machines and six generators:** which machines finish each phase last, and why? What makes up the p99, and what ends the
-rate between 1,000,000 and 2,000,000 events/s? What do the rebuilds cost that start two minutes after a zone has failed?
+**Questions for twelve 8-core machines:** which machines finish each phase last, and why? What makes up the p99, and what ends the rate above
+1,000,000 events/s? What do the rebuilds cost that start two minutes after a zone has failed? `benchmarks/machines/summarize.py` has the views.
+
+The hosts of the first cluster set all of its figures ([below](#contended-hosts)). **Question for a second:** what remains on the least contended 20 of 34
+machines? We chose them by the time stolen during 20 s of load. That only helps: two of the twelve later lost 2 to 4 cores for a minute.
+
+The table is that run, of `626656b6` with coalesced writes, on EPYCs of family 26, with eight generators. It verified 740 million events. Each rate had 15 s of warm-up and 50 s
+of measurement. The timers stayed those of 1,000,000 events/s, and the hubs and calling keys kept their shares, so their rates grew.
+
+| phase | took | limit | half; 90%; last node | commit p50; p99, ms | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Growth from 3 to 12 nodes, with 4 million keys | 119 s | 28 s | 114; 116; 120 s | no load | Waiting. Three rounds of moves took 86 s, and each node then split one partition at a time |
+| Preload of 21 million keys | 50 s | 24 s | 48; 48; 50 s | closed loop | A slower machine: node 5 took 28% more CPU time per key, and its commits 486 ms against a median of 50 |
+| 1,000,000/s | kept up | 3,500,000/s | open loop | 24; 136 | Stolen time: nodes 7 and 8 lost 2.5 cores each. The p99 was 73 to 91 ms before that |
+| 1,500,000/s | kept up | | | 34; 123 | The same two, at 1 core each |
+| 2,000,000/s | kept up | | | 51; 204 | No single one. Commits took 24 to 44 ms by node |
+| 2,500,000/s | 2,485,660/s, with a growing backlog | | | 86; 3,080 | More work and slower machines: nodes 2, 3 and 7 had 1.2 to 1.6 idle cores |
+| 1,000,000/s, 45 to 95 s after a zone's loss | kept up | 2,300,000/s | | 27; 93 | A slower machine: node 3 took a third more CPU time than its peer for equal work, and each commit needs both |
+| The same, during the rebuild of that zone | 41 of 48 partitions in 124 s | 26 s for all | | 46; 336, and then 83; 11,706 | Node 3 again, and then node 10, which lost 4 cores |
+
+The limits, from the workload's measured inputs:
+
+| limit | count |
+| --- | --- |
+| Growth | The founders sent 20 GB to nine receivers. At one stream of 78 MB/s for each, that is 28 s |
+| Preload | A leader sent 2.1 KB per key, to two followers: 1.75 million keys over two such streams take 24 s |
+| Rate | An event takes about 270 bytes on each of its leader's two streams, so a node can lead 290,000 a second. Twelve do 3,500,000, and eight 2,300,000. The disks would allow 6,100,000 (1.3 KB per event at 675 MB/s each), and the CPUs 16,000,000 (5.9 µs) |
+| Rebuild | The zone held about 65 GB, and eight nodes with four streams each need 26 s for that |
+| Latency | Two round trips of 2.1 ms and an fsync of 0.3: 4.5 ms. One event in 100 makes a call, so the p99 is at least 29 ms |
+
+The measured shares of the nodes' CPU time, as means over each phase. *Sending* is the event loop and the machines' tunnels, *disk* is `iowait`, and *stolen* is the wait for the host.
+
+| phase | computing | sending | disk | stolen | idle | disk busy | written; sent per node, MB/s | round trip, ms | commit in the leader, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Growth | 10% | 8% | 1% | 3% | 78% | 14% | 37; 14 | 4.3 | |
+| Preload | 53% | 22% | 1% | 5% | 20% | 23% | 233; 82 | 9.3 | 109 |
+| 1,000,000/s | 30% | 23% | 1% | 6% | 39% | 23% | 112; 60 | 3.9 | 17 |
+| 1,500,000/s | 37% | 24% | 1% | 4% | 33% | 24% | 161; 89 | 4.4 | 23 |
+| 2,000,000/s | 44% | 25% | 2% | 3% | 26% | 26% | 222; 117 | 5.3 | 33 |
+| 2,500,000/s | 49% | 25% | 2% | 2% | 22% | 28% | 269; 144 | 6.6 | 61 |
+| Zone down | 35% | 23% | 1% | 2% | 39% | 19% | 115; 57 | 3.9 | 19 |
+| Rebuild | 44% | 26% | 2% | 3% | 26% | 31% | 199; 124 | 6.4 | 55 |
+
+- **Growth waits,** on purpose: a move for balance sends its journal at 20 MiB/s, and a new node's first moves are spaced out. We left that.
+- **The rate ends at 71% of the streams' limit,** with the slowest machines' CPUs. Their partitions' threads were 75 to 81% busy, and each waited for a core half as long as it
+  ran. Generators had 1.6 to 3.4 idle cores, and their send delay was under 20 ms at the p99 up to 2,000,000/s.
+- **Most of the CPU time at the target is per request.** A node took 2.9 cores at 1,000,000/s, and only 12.7 µs for each further event. A batch held 1.3 events there, and 4.9 at 2,500,000/s.
+- **The p99 is not the calls',** as we had assumed: the call-free p99 was within 7 ms of it, up to 2,000,000/s. It is that of the slowest copyset. A partition's mean commit time followed its leader, and not its load.
+
+### Contended hosts
+
+The first cluster (`8f080797` with coalesced writes, family 25, six generators) verified 632 million events. Its hosts withheld 2 to 5 cores from a third of the machines.
+
+| offered/s | acknowledged/s | p99 of the windows, s |
+| --- | --- | --- |
+| 1,000,000 | 1,000,000 | 0.3 to 3.9 |
+| 1,300,000; 1,600,000; 2,000,000 | 1,283,000; 1,491,000; 1,414,000 | 0.7 to 43. Two generators lost 4 cores and sent late |
+| 1,000,000 without a zone | 891,000 to 951,000 | 13 to 90 |
+
+One starved node in a copyset is harmless: it led nothing, and a peer committed 218,000 events/s in 20 ms. The run showed three defects.
+
+| defect | outcome |
+| --- | --- |
+| A starved node led again after 10 s, because its input stopped waiting with its last partition | Its hold now lasts while a quarter of its time is stolen, unless that of most peers is too. Shown in the simulator only |
+| Two slow nodes whose third replica was down passed their partitions back and forth: 3,022 elections in three minutes | A slow node no longer hands over to another. In the simulator, 19 elections in 2 s became none |
+| A copyset with two starved nodes, or with one and a zone down, keeps its partitions for minutes | Open. Moving a partition off it adds to its load, and waits for a minute of samples |
+
+### Shorter delays, and priorities
+
+**Question for two copysets:** do shorter intervals or thread priorities lower the p99 where cores are idle? The cost of a packet exists only between machines.
+
+One build switched variants every 10 s, at 250,000 events/s from 16 clients. Each cell has the figure for three nodes, and then for two, from six windows each.
+
+| variant | commit in the leader, ms | median p99, ms | busy cores per machine |
+| --- | --- | --- | --- |
+| **Unchanged: proposals wait for up to 10 ms** | 12.3; 15.4 | 70; 55 | 3.35; 3.89 |
+| For up to 5 ms | 9.1; 12.3 | 44; 65 | 3.61; 4.15 |
+| For up to 2.5 ms | 8.1; 13.0 | 47; 55 | 3.98; 4.33 |
+| Clients linger and coalesce for 2 ms instead of 5 | 12.9; 19.6 | 60; 75 | 3.65; 4.07 |
+| Workers at `nice` 5, and background threads at 10 | 13.7; 16.2 | 71; 68 | 3.42; 3.92 |
+
+5 ms saves 3 ms for a quarter of a core, and probably lowers the p99 with three nodes. With two, which is the case that misses, it does not, and every variant had windows over 90 ms. We changed nothing.
+
+### The rebuild again
+
+**Question for five machines:** how long does it take, now that no handover interrupts a snapshot? Both runs were verified, on the same machines, with 4 million keys at 100,000 events/s.
+
+| repairs that a node receives at once | until all replicas vote | received, MB/s | receiver's idle cores | worst p99 meanwhile, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 68 s | 131 | 4.6 | 60 |
+| **4** | 37 s | 227 | 3.0 | 61 |
+
+Nothing was busy with two: each transfer is one stream, and keeps its slot for 3 s after its last byte. A node still sends at most two, so a zone's rebuild has as many transfers as before.
+The goal of 20 s needs the journal to follow the rows, which would halve the bytes before the vote.
+
+**A zone's rebuild is what misses most.** It gives each survivor half as many replicas again, while it already leads half as many partitions again. We did not slow it down or
+skip it: every partition is then one failure from being unavailable. An operator who prefers the latency raises `cluster.dead-node-timeout`.
 
 ## Sixty machines through a power loss
 
 **Question:** do 60 two-core nodes with the archive on lose nothing when all lose power at 150,000 events/s, and how soon have they caught up? One
 machine cannot drop unsynced writes, or run 240 partitions whose replicas all check the archive at once.
 
-**Questions for a second cluster:** the hosts set every figure of the first. What remains of the p99, and what ends the rate, on the least contended
-20 of 34 machines? How long does the rebuild take on five more of them, now that no handover interrupts a snapshot?
+A trial of `8f080797`, with 12 s without power and an S3 store on one more machine, verified 33 million events. Counted from the start, the nodes listened after 8 to 17 s, all partitions
+had leaders after 30 s, most input had caught up after about 75 s, and the last timer after 102 s.
+
+- The nodes had no AOT cache yet, because its training had not finished beside the load.
+- There were 669 handovers, many between nodes that still replayed their logs.
+- The oldest timers stayed late for 45 s after most input had caught up. We suspect the texts' rate limit, whose permits expire in transit between overloaded nodes.
