@@ -28,3 +28,20 @@ only the chosen ones were built.
 
 The first key page had the state above the timeline, as unindented JSON. In a screenshot it was
 unreadable, and took a third of the window. It is now indented, in a column beside the timeline.
+
+## Many dead letters
+
+A trial with 130 dead letters could reach only 100, and found no count. The options were compared by argument.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Count and filter | The HTTP node scans up to 100,000 entries, and the page polls less often if that is slow | A stored count changes the data format, and would not serve the filter |
+| A key's letters and maps | Two small requests to its partition | Scanning all letters for one key; adding them to every read of a key |
+| Keeping the focus | A refresh matches rows by id, and changes only what differs | Replacing the table when its length changes, which lost the focus after each command |
+| The focus when its row goes | The next row | The next row's button, which a repeating Enter key would press |
+| Back | The page scrolls to the stored position while its content arrives | The browser's restoration runs before any content exists |
+
+The guard against moved buttons compared the clicked button with the target of the last `pointermove`. Scrolling fires no such event, so it
+dropped every click after a turn of the wheel. It now follows scrolling by the wheel, but not scrolling that a refresh causes.
+
+The first version of the matching left a changed text beside its replacement, as "Health unknownHealthy". The test of a hanging node caught it.

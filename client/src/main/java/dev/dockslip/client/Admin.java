@@ -18,6 +18,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * An operator's commands and reports. Thread-safe.
@@ -158,39 +159,57 @@ public final class Admin {
 
   /** Lists up to {@code limit} paused keys, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listPausedKeys(int limit) {
-    return listFailures(Request.FailureKind.PAUSED_KEY, limit, failure -> true);
+    return listFailures(Request.FailureKind.PAUSED_KEY, limit, UnaryOperator.identity());
   }
 
   /** Like {@link #listPausedKeys}, without the keys that {@link #pauseKey} has paused. */
   public CompletableFuture<List<Response.FailedInvocation>> listFailedKeys(int limit) {
-    return listFailures(Request.FailureKind.FAILED_KEY, limit, failure -> true);
+    return listFailures(Request.FailureKind.FAILED_KEY, limit, UnaryOperator.identity());
   }
 
   /** Lists up to {@code limit} dead letters, partition by partition. */
   public CompletableFuture<List<Response.FailedInvocation>> listDeadLetters(int limit) {
-    return listFailures(Request.FailureKind.DEAD_LETTER, limit, failure -> true);
+    return listFailures(Request.FailureKind.DEAD_LETTER, limit, UnaryOperator.identity());
   }
 
   /** Lists up to {@code limit} keys whose due timers wait, each partition's oldest first. */
   public CompletableFuture<List<Response.FailedInvocation>> listBlockedTimers(int limit) {
-    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit, failure -> true);
+    return listFailures(Request.FailureKind.BLOCKED_TIMER, limit, UnaryOperator.identity());
+  }
+
+  /** Lists a key's oldest dead letters. The page token is not empty if it has more. */
+  public CompletableFuture<Response.Failures> listKeyDeadLetters(String keyType, String key) {
+    return router.call(
+        new Request.ListKeyDeadLetters(router.findPartition(key), keyType, key),
+        Response.Failures.class);
   }
 
   /**
-   * Lists up to {@code limit} entries of {@code kind}, and ends before the first that fails {@code
-   * condition}, which can thereby bound the list's memory. It must not block.
+   * Passes the entries of {@code kind} to {@code visitor}, partition by partition, until it returns
+   * false. It must not block.
    */
-  public CompletableFuture<List<Response.FailedInvocation>> listFailures(
-      Request.FailureKind kind, int limit, Predicate<? super Response.FailedInvocation> condition) {
+  public CompletableFuture<Void> visitFailures(
+      Request.FailureKind kind, Predicate<? super Response.FailedInvocation> visitor) {
+    // The listing holds only the entry at which the visitor stops.
+    return listFailures(kind, 1, page -> page.stream().dropWhile(visitor).limit(1).toList())
+        .thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<List<Response.FailedInvocation>> listFailures(
+      Request.FailureKind kind,
+      int limit,
+      UnaryOperator<List<Response.FailedInvocation>> pageFilter) {
     return PartitionListing.listEntries(
         router,
         limit,
-        condition,
+        failure -> true,
         (partition, pageToken) ->
             router
                 .call(new Request.ListFailures(partition, kind, pageToken), Response.Failures.class)
                 .thenApply(
-                    page -> new PartitionListing.Page<>(page.failures(), page.nextPageToken())));
+                    page ->
+                        new PartitionListing.Page<>(
+                            pageFilter.apply(page.failures()), page.nextPageToken())));
   }
 
   /**

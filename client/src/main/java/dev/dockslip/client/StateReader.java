@@ -72,6 +72,12 @@ public final class StateReader {
         .thenApply(page -> decodePage(page, VersionedCodec::unpackValue));
   }
 
+  /** Lists up to 100 of the key's maps that have entries. */
+  public CompletableFuture<Response.MapNames> listMapNames(String keyType, String key) {
+    return router.call(
+        new Request.ListMapNames(router.findPartition(key), keyType, key), Response.MapNames.class);
+  }
+
   /** Reads a key's encoded value states, timers, inbox size and open invocation together. */
   public CompletableFuture<Response.KeyState> readKey(String keyType, String key) {
     return readValues(keyType, key, ALL_VALUES)

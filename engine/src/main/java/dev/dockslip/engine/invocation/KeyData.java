@@ -317,6 +317,24 @@ public final class KeyData {
         .toList();
   }
 
+  /** Returns the names of up to {@code maxCount} maps that have entries, with one seek each. */
+  public List<String> listMapNames(int maxCount) {
+    byte[] prefix = startKey(Kind.MAP_ENTRY).toByteArray();
+    List<String> names = new ArrayList<>();
+    byte[] start = prefix;
+    while (hasOwnRows && names.size() < maxCount) {
+      List<Map.Entry<byte[], byte[]>> found = rows.scan(prefix, start, 1, 0);
+      if (found.isEmpty()) {
+        break;
+      }
+      byte[] rowKey = found.getFirst().getKey();
+      names.add(new ByteReader(rowKey, prefix.length, rowKey.length - prefix.length).readString());
+      // No entry key has this byte, because UTF-8 does not use it.
+      start = startKey(Kind.MAP_ENTRY).writeString(names.getLast()).writeByte(0xFF).toByteArray();
+    }
+    return names;
+  }
+
   /** Returns whether an entry follows the last one of {@code page}. */
   public boolean hasMapEntriesAfter(String mapName, List<Response.NamedValue> page) {
     return !page.isEmpty() && !getMapEntries(mapName, page.getLast().name() + '\0', 1, 0).isEmpty();

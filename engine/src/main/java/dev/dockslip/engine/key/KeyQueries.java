@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyQueries {
   private static final int MAX_TIMER_COUNT = 100;
   private static final int MAX_MAP_ENTRY_COUNT = 10_000;
+  private static final int MAX_MAP_NAME_COUNT = 100;
   private static final int MAX_MAP_BYTES = 4 << 20;
   private static final int FAILURE_PAGE_SIZE = 500;
   private static final int MAX_PAGE_ERROR_LENGTH = 1 << 20;
@@ -94,6 +95,13 @@ public final class KeyQueries {
     return new Response.MapEntries(page, data.hasMapEntriesAfter(request.mapName(), page));
   }
 
+  public Response.MapNames listMapNames(KeyId keyId) {
+    List<String> names = keys.load(keyId).data.listMapNames(MAX_MAP_NAME_COUNT + 1);
+    return new Response.MapNames(
+        names.stream().limit(MAX_MAP_NAME_COUNT).sorted().toList(),
+        names.size() > MAX_MAP_NAME_COUNT);
+  }
+
   public LogScan createJournalScan(
       KeyId keyId, Request.ReadJournal request, InvocationTracer tracer) {
     recentRecords.publishRecords();
@@ -113,11 +121,22 @@ public final class KeyQueries {
           case DEAD_LETTER -> Table.DEAD_LETTER;
           case BLOCKED_TIMER -> Table.BLOCKED_TIMER;
         };
-    byte[] prefix = table.getPrefix();
+    return readFailurePage(request.kind(), table.getPrefix(), request.pageToken());
+  }
+
+  public Response.Failures listDeadLetters(KeyId keyId) {
+    return readFailurePage(
+        Request.FailureKind.DEAD_LETTER,
+        Table.DEAD_LETTER.startKey(keyId).toByteArray(),
+        RowWriter.EMPTY_VALUE);
+  }
+
+  private Response.Failures readFailurePage(
+      Request.FailureKind kind, byte[] prefix, byte[] pageToken) {
     List<byte[]> rowKeys = new ArrayList<>();
     journal.scan(
         prefix,
-        new ByteWriter().writeRaw(prefix).writeRaw(request.pageToken()).toByteArray(),
+        new ByteWriter().writeRaw(prefix).writeRaw(pageToken).toByteArray(),
         (key, _) -> rowKeys.add(key) && rowKeys.size() <= FAILURE_PAGE_SIZE);
     List<Response.FailedInvocation> failures = new ArrayList<>();
     long errorLength = 0;
@@ -126,7 +145,7 @@ public final class KeyQueries {
       if (index == FAILURE_PAGE_SIZE || errorLength >= MAX_PAGE_ERROR_LENGTH) {
         return new Response.Failures(failures, Arrays.copyOfRange(key, prefix.length, key.length));
       }
-      Response.FailedInvocation failure = describeFailure(request.kind(), key);
+      Response.FailedInvocation failure = describeFailure(kind, key);
       if (failure != null) {
         failures.add(failure);
         errorLength += failure.error().length();

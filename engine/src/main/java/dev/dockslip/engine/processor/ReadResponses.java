@@ -17,6 +17,7 @@ public final class ReadResponses {
       Set.of(
           Response.KeyState.class,
           Response.MapEntries.class,
+          Response.MapNames.class,
           Response.Failures.class,
           Response.FailedInputs.class,
           Response.OpenCalls.class,

@@ -122,6 +122,10 @@ final class RequestRouter {
         case Request.ReadMapEntries read ->
             readReserve.answerRead(
                 caller, read, () -> queries.readMapEntries(getKeyId(read), read));
+        case Request.ListMapNames list ->
+            answerListing(caller, list, () -> queries.listMapNames(getKeyId(list)));
+        case Request.ListKeyDeadLetters list ->
+            answerListing(caller, list, () -> queries.listDeadLetters(getKeyId(list)));
         case Request.ReadJournal read ->
             scans.addScan(
                 caller,

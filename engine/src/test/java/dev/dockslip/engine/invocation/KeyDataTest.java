@@ -31,6 +31,20 @@ class KeyDataTest {
 
   private final RowCache rows = new RowCache(new InMemoryStateStore().openPartition(0));
 
+  @Test
+  void mapNamesAreListedOnceEach() {
+    KeyData data = new KeyData(KEY, rows);
+    assertThat(data.listMapNames(10)).isEmpty();
+    for (String mapName : List.of("ab", "b", "a", "cleared")) {
+      List.of("a", "b", "\uDBFF\uDFFF")
+          .forEach(entryKey -> data.putMapEntry(mapName, entryKey, new byte[1]));
+    }
+    data.clearMap("cleared");
+
+    assertThat(data.listMapNames(10)).containsExactlyInAnyOrder("a", "ab", "b");
+    assertThat(data.listMapNames(2)).hasSize(2);
+  }
+
   /**
    * Sizes on both sides of the inline limits move values and timers into and out of the main row.
    */

@@ -331,6 +331,25 @@ public sealed interface Request extends Message {
     }
   }
 
+  /** Lists the key's maps that have entries. Answered by {@link Response.MapNames}. */
+  record ListMapNames(int partition, String keyType, String key) implements ToKey {
+    @Override
+    public ListMapNames withPartition(int newPartition) {
+      return new ListMapNames(newPartition, keyType, key);
+    }
+  }
+
+  /**
+   * Lists the key's oldest dead letters. Answered by {@link Response.Failures}, whose page token is
+   * not empty if there are more.
+   */
+  record ListKeyDeadLetters(int partition, String keyType, String key) implements ToKey {
+    @Override
+    public ListKeyDeadLetters withPartition(int newPartition) {
+      return new ListKeyDeadLetters(newPartition, keyType, key);
+    }
+  }
+
   /**
    * Reads up to {@code limit} of a key's records, newest first. Answered by {@link
    * Response.JournalPage}, or by {@link Response.ReplayPage} if {@code forReplay} is set.

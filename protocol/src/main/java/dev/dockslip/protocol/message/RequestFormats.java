@@ -119,6 +119,20 @@ final class RequestFormats {
                       reader.readString(),
                       reader.readInt())),
           new MessageFormat<>(
+              26,
+              Request.ListMapNames.class,
+              RequestFormats::writeKey,
+              reader ->
+                  new Request.ListMapNames(
+                      reader.readVarintAsInt(), reader.readString(), reader.readString())),
+          new MessageFormat<>(
+              27,
+              Request.ListKeyDeadLetters.class,
+              RequestFormats::writeKey,
+              reader ->
+                  new Request.ListKeyDeadLetters(
+                      reader.readVarintAsInt(), reader.readString(), reader.readString())),
+          new MessageFormat<>(
               8,
               Request.ControlKey.class,
               (request, writer) ->

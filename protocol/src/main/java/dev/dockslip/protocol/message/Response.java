@@ -216,6 +216,9 @@ public sealed interface Response extends Message {
   /** Map entries in key order. {@code hasMore} tells whether the limit or the size cut the list. */
   record MapEntries(List<NamedValue> entries, boolean hasMore) implements Response {}
 
+  /** The names of up to 100 maps of a key. */
+  record MapNames(List<String> names, boolean hasMore) implements Response {}
+
   /**
    * Records of one key, newest first.
    *

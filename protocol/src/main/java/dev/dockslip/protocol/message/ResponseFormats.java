@@ -147,6 +147,16 @@ final class ResponseFormats {
                   new Response.MapEntries(
                       reader.readList(ResponseFormats::readNamedValue), reader.readBoolean())),
           new MessageFormat<>(
+              147,
+              Response.MapNames.class,
+              (response, writer) ->
+                  writer
+                      .writeList(response.names(), ResponseFormats::writeString)
+                      .writeBoolean(response.hasMore()),
+              reader ->
+                  new Response.MapNames(
+                      reader.readList(ByteReader::readString), reader.readBoolean())),
+          new MessageFormat<>(
               137,
               Response.Failures.class,
               (response, writer) ->

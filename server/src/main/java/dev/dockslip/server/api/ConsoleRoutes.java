@@ -23,8 +23,12 @@ final class ConsoleRoutes {
           "format",
           "key",
           "keys",
+          "maps",
+          "navigation",
           "overview",
-          "record");
+          "polling",
+          "record",
+          "search");
 
   /** Forbids other hosts, inline code, framing, and assigning a string to a sink of markup. */
   private static final Map<String, String> HEADERS =

@@ -46,6 +46,7 @@ final class KeyRoutes {
     return List.of(
         Route.get("/v1/keys/{type}/{key}", Role.CONSUME).handleRequest(this::readState),
         Route.get("/v1/keys/{type}/{key}/timers", Role.CONSUME).handleRequest(this::readTimers),
+        Route.get("/v1/keys/{type}/{key}/maps", Role.CONSUME).handleRequest(this::listMapNames),
         Route.get("/v1/keys/{type}/{key}/maps/{map}", Role.CONSUME)
             .acceptQuery("first_entry_key", "limit")
             .handleRequest(this::readMapPage),
@@ -61,6 +62,14 @@ final class KeyRoutes {
   private CompletableFuture<ApiResponse> readTimers(ApiRequest request) {
     return readKey(request)
         .thenApply(state -> ApiResponse.ofJson(Map.of("timers", convertTimers(state))));
+  }
+
+  private CompletableFuture<ApiResponse> listMapNames(ApiRequest request) {
+    return context
+        .getClient()
+        .getStateReader()
+        .listMapNames(context.getKeyType(request), request.getParameter("key"))
+        .thenApply(ApiResponse::ofJson);
   }
 
   private CompletableFuture<ApiResponse> readMapPage(ApiRequest request) {

@@ -28,10 +28,6 @@ final class OperatorRoutes {
 
   private record EntryList(List<?> entries, boolean hasMore) {}
 
-  private interface Listing {
-    CompletableFuture<? extends List<?>> listEntries(Admin admin, int limit, ListingMemory memory);
-  }
-
   private interface KeyCommand {
     CompletableFuture<Void> run(Admin admin, String keyType, String key);
   }
@@ -52,6 +48,8 @@ final class OperatorRoutes {
         createListRoute("/v1/paused-keys", Request.FailureKind.PAUSED_KEY),
         createListRoute("/v1/dead-letters", Request.FailureKind.DEAD_LETTER),
         createListRoute("/v1/blocked-timers", Request.FailureKind.BLOCKED_TIMER),
+        Route.get("/v1/keys/{type}/{key}/dead-letters", Role.CONSUME)
+            .handleRequest(this::listKeyDeadLetters),
         Route.get("/v1/open-calls", Role.CONSUME)
             .acceptQuery("limit", "min_age_ms")
             .handleRequest(this::listOpenCalls),
@@ -77,42 +75,71 @@ final class OperatorRoutes {
   }
 
   private Route createListRoute(String path, Request.FailureKind kind) {
-    Listing listing =
-        (admin, limit, memory) -> admin.listFailures(kind, limit, memory::reserveFailure);
     return Route.get(path, Role.CONSUME)
-        .acceptQuery("limit")
-        .handleRequest(request -> listEntries(request, listing));
+        .acceptQuery("limit", "offset", "contains", "count")
+        .handleRequest(request -> searchFailures(request, kind));
+  }
+
+  private CompletableFuture<ApiResponse> searchFailures(
+      ApiRequest request, Request.FailureKind kind) {
+    ListingMemory memory = new ListingMemory(listingBudget);
+    FailureSearch search =
+        new FailureSearch(
+            request.getParameter("contains", ""),
+            (int) request.getNumber("offset", 0, FailureSearch.MAX_VISITED_COUNT, 0),
+            getLimit(request),
+            request.getFlag("count"),
+            memory);
+    return context
+        .getClient()
+        .getAdmin()
+        .visitFailures(kind, search::visitFailure)
+        .thenApply(_ -> search.getResult())
+        .thenApply(result -> encodeListing(result, result.entries(), memory))
+        .whenComplete((_, _) -> memory.releaseBytes());
+  }
+
+  private CompletableFuture<ApiResponse> listKeyDeadLetters(ApiRequest request) {
+    return context
+        .getClient()
+        .getAdmin()
+        .listKeyDeadLetters(context.getKeyType(request), request.getParameter("key"))
+        .thenApply(
+            page ->
+                ApiResponse.ofJson(
+                    new EntryList(page.failures(), page.nextPageToken().length > 0)));
   }
 
   private CompletableFuture<ApiResponse> listOpenCalls(ApiRequest request) {
     long defaultMillis = TimeUnit.SECONDS.toMillis(OpenCallJson.DEFAULT_MIN_AGE_SECONDS);
     Duration minAge =
         Duration.ofMillis(request.getNumber("min_age_ms", 0, Long.MAX_VALUE, defaultMillis));
-    return listEntries(
-        request,
-        (admin, limit, memory) ->
-            admin
-                .listOpenCalls(minAge, limit, memory::reserveCall)
-                .thenApply(OpenCallJson::convertCalls));
-  }
-
-  private CompletableFuture<ApiResponse> listEntries(ApiRequest request, Listing listing) {
-    int limit = (int) request.getNumber("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+    int limit = getLimit(request);
     ListingMemory memory = new ListingMemory(listingBudget);
-    return listing
-        .listEntries(context.getClient().getAdmin(), limit + 1, memory)
+    return context
+        .getClient()
+        .getAdmin()
+        .listOpenCalls(minAge, limit + 1, memory::reserveCall)
+        .thenApply(OpenCallJson::convertCalls)
         .thenApply(
-            entries -> {
-              if (entries.isEmpty() && memory.isExhausted()) {
-                throw new Problem(
-                    ProblemType.OVERLOADED, "other listings use the node's memory for listings");
-              }
-              return ApiResponse.ofJson(
-                  new EntryList(
-                      entries.stream().limit(limit).toList(),
-                      entries.size() > limit || memory.isExhausted()));
+            calls -> {
+              boolean hasMore = calls.size() > limit || memory.isExhausted();
+              return encodeListing(
+                  new EntryList(calls.stream().limit(limit).toList(), hasMore), calls, memory);
             })
         .whenComplete((_, _) -> memory.releaseBytes());
+  }
+
+  private static int getLimit(ApiRequest request) {
+    return (int) request.getNumber("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+  }
+
+  private static ApiResponse encodeListing(Object listing, List<?> entries, ListingMemory memory) {
+    if (entries.isEmpty() && memory.isExhausted()) {
+      throw new Problem(
+          ProblemType.OVERLOADED, "other listings use the node's memory for listings");
+    }
+    return ApiResponse.ofJson(listing);
   }
 
   private Route createKeyRoute(String action, KeyCommand command) {

@@ -41,6 +41,8 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.WatchPreviews.class, Role.CONSUME),
           entry(Request.ReadKey.class, Role.CONSUME),
           entry(Request.ReadMapEntries.class, Role.CONSUME),
+          entry(Request.ListMapNames.class, Role.CONSUME),
+          entry(Request.ListKeyDeadLetters.class, Role.CONSUME),
           entry(Request.ListFailures.class, Role.CONSUME),
           entry(Request.ListOpenCalls.class, Role.CONSUME),
           entry(Request.GetPartitionStatus.class, Role.CONSUME),

@@ -14,5 +14,5 @@ export function createCallTable(calls, emptyText, outcomeText) {
     ["Last error", (call) => createCode(call.last_error)],
     ["State", ({ state }) => createBadge(state, state === "unresolved" ? "bad" : "warning")],
     ["", (call) => createCallButtons(call, outcomeText)],
-  ]);
+  ], (call) => call.call_id);
 }

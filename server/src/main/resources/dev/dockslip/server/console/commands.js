@@ -2,12 +2,36 @@
 
 import { formatKeyPath, sendRequest } from "./api.js";
 import { createBox, createElement } from "./elements.js";
+import { requestRefresh } from "./polling.js";
 
-/** The value of the button that was under the pointer when it last moved. */
+/** The value of the button that was under the pointer when the user last moved or scrolled. */
 let pointedButtonValue;
+
+/** The pointer's position during a scroll by the wheel. A refresh can scroll the page too. */
+let wheelPosition;
+
 addEventListener("pointermove", ({ target }) => {
   pointedButtonValue = target.value;
+  wheelPosition = undefined;
 });
+function followScrolling() {
+  if (wheelPosition) {
+    pointedButtonValue = document.elementFromPoint(...wheelPosition)?.value;
+  }
+}
+addEventListener("wheel", ({ clientX, clientY }) => {
+  wheelPosition = [clientX, clientY];
+  followScrolling();
+}, { passive: true });
+addEventListener("scroll", followScrolling);
+for (const type of ["scrollend", "click"]) {
+  addEventListener(type, () => {
+    wheelPosition = undefined;
+  });
+}
+
+/** The values of the buttons whose commands are running. A disabled button would lose the focus. */
+const busyButtonValues = new Set();
 
 export const createOutcomeText = () => createElement("p", { id: "outcome", role: "status", hidden: true });
 
@@ -49,7 +73,7 @@ export function createCallButtons(call, outcomeText) {
 
 function createResolveButton(call, outcomeText) {
   const action = `calls/${call.call_id}/resolve`;
-  return createButton("Resolve", call, action, () => showResolveDialog(call, action, outcomeText));
+  return createButton("Resolve", call, action, outcomeText, () => showResolveDialog(call, action, outcomeText));
 }
 
 function showResolveDialog(call, action, outcomeText) {
@@ -77,11 +101,13 @@ function showResolveDialog(call, action, outcomeText) {
 }
 
 function createCommandButton(label, target, action, outcomeText, question) {
-  return createButton(label, target, action, async (button) => {
-    if (!question || confirm(question)) {
-      button.disabled = true;
+  return createButton(label, target, action, outcomeText, async (button) => {
+    if (!busyButtonValues.has(button.value) && (!question || confirm(question))) {
+      busyButtonValues.add(button.value);
+      button.ariaBusy = true;
       await sendCommand(label, target, action, outcomeText);
-      button.disabled = false;
+      busyButtonValues.delete(button.value);
+      button.ariaBusy = false;
     }
   });
 }
@@ -90,22 +116,31 @@ function createCommandButton(label, target, action, outcomeText, question) {
  * A refresh can move another row's button under the pointer. A button therefore ignores the second
  * click of a double click, and a mouse that has not moved since it pointed at another element.
  */
-function createButton(label, { key_type, key }, action, runCommand) {
+function createButton(label, { key_type, key }, action, outcomeText, runCommand) {
   const value = JSON.stringify([key_type, key, action]);
   const onclick = (event) => {
-    if (event.detail <= 1 && (event.pointerType !== "mouse" || pointedButtonValue === value)) {
+    if (event.detail > 1) {
+      return;
+    }
+    if (event.pointerType !== "mouse" || pointedButtonValue === value) {
       runCommand(event.currentTarget);
+    } else {
+      showOutcome(outcomeText, "warning", "This button has moved under the pointer. Move the mouse, and click again.");
     }
   };
-  return createElement("button", { value, onclick }, label);
+  return createElement("button", { value, onclick, ariaBusy: busyButtonValues.has(value) }, label);
+}
+
+function showOutcome(outcomeText, className, textContent) {
+  Object.assign(outcomeText, { className, textContent, hidden: false });
 }
 
 async function sendCommand(label, { key_type, key }, action, outcomeText, body) {
-  const showOutcome = (className, textContent) => Object.assign(outcomeText, { className, textContent, hidden: false });
   try {
     await sendRequest("POST", `${formatKeyPath(key_type, key)}/${action}`, body);
-    showOutcome("good", `${label} of ${key} is committed.`);
+    showOutcome(outcomeText, "good", `${label} of ${key} is committed.`);
   } catch (error) {
-    showOutcome("error", `${label} of ${key}: ${error.message}`);
+    showOutcome(outcomeText, "error", `${label} of ${key}: ${error.message}`);
   }
+  requestRefresh();
 }

@@ -1,10 +1,5 @@
 // Building blocks of the pages. Strings only ever become text nodes, never markup.
 
-const POLL_INTERVAL_MILLIS = 1000;
-
-/** A node waits 2 s for the status of an unreachable one. */
-const OVERDUE_MILLIS = 3000;
-
 /** Children may be nodes, strings, numbers or arrays of them. False and undefined are omitted. */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -32,67 +27,77 @@ export function createPanel(id, title, ...children) {
   return createElement("section", { id, className: "panel" }, createElement("h2", {}, title), children);
 }
 
-/** Each column is [heading, function from a row to its cell, optional class name]. */
-export function createTable(rows, emptyText, columns) {
+/**
+ * Each column is [heading, function from a row to its cell, optional class name]. With `getRowId`,
+ * a row keeps its elements while others come and go, and a narrow window stacks its cells.
+ */
+export function createTable(rows, emptyText, columns, getRowId) {
   if (rows.length === 0) {
     return createNote(emptyText);
   }
-  const createRow = (tag, getCell) =>
-    createElement("tr", {}, columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getCell(column))));
+  const createRow = (row) => {
+    const cells = columns.map(([heading, getCell, className = ""]) => {
+      const cell = createElement("td", { className }, getCell(row));
+      cell.dataset.heading = heading;
+      return cell;
+    });
+    const element = createElement("tr", {}, cells);
+    if (getRowId) {
+      element.dataset.id = JSON.stringify(getRowId(row));
+      element.tabIndex = -1;
+    }
+    return element;
+  };
+  const headings = columns.map(([heading, , className = ""]) => createElement("th", { className }, heading));
   return createElement(
     "table",
-    {},
-    createElement("thead", {}, createRow("th", ([heading]) => heading)),
-    createElement("tbody", {}, rows.map((row) => createRow("td", ([, getCell]) => getCell(row)))),
+    { className: getRowId ? "stackable" : "" },
+    createElement("thead", {}, createElement("tr", {}, headings)),
+    createElement("tbody", {}, rows.map(createRow)),
   );
 }
 
-/** Leaves equal content in place, so that a refresh does not disturb selection and focus. */
-export function setContent(container, content) {
-  if (container.firstChild === null) {
-    container.append(content);
-  } else {
-    updateNode(container.firstChild, content);
-  }
-}
-
-/** A node that stays keeps its listeners, so its attributes must identify what they act on. */
-function updateNode(node, newNode) {
-  if (node.childNodes.length !== newNode.childNodes.length || !node.cloneNode().isEqualNode(newNode.cloneNode())) {
-    node.replaceWith(newNode);
-  } else if (!node.isEqualNode(newNode)) {
-    [...newNode.childNodes].forEach((child, index) => updateNode(node.childNodes[index], child));
-  }
-}
-
 /**
- * Calls `refresh` once a second until `signal` aborts. While it fails or is overdue, the returned
- * element shows why, the `containers` that it fills are marked as stale, and `onStale` has run.
+ * Changes only what differs, so that a refresh does not disturb selection and focus. If the focused
+ * row goes, the one in its position gets the focus. Its button does not, since a key may repeat.
  */
-export function startPolling(signal, containers, refresh, onStale) {
-  const errorText = createErrorText();
-  const showError = (message) => {
-    errorText.textContent = message;
-    containers.forEach((container) => container.classList.toggle("stale", message !== ""));
-    if (message !== "") {
-      onStale?.();
+export function setContent(container, content) {
+  const focused = container.contains(document.activeElement) ? document.activeElement : null;
+  const rowIndex = focused?.closest("tbody tr")?.sectionRowIndex;
+  updateChildren(container, [content]);
+  if (focused && document.activeElement !== focused) {
+    const rows = container.querySelectorAll("tr[data-id]");
+    container.tabIndex = -1;
+    (focused.isConnected ? focused : (rows[Math.min(rowIndex, rows.length - 1)] ?? container)).focus({ preventScroll: true });
+  }
+}
+
+/** A node that stays keeps its listeners, so its id or value must identify what they act on. */
+const identifyNode = (node) => `${node.nodeName} ${node.dataset?.id ?? node.id} ${node.value}`;
+
+export function updateChildren(parent, newChildren) {
+  const oldChildrenById = Map.groupBy(parent.childNodes, identifyNode);
+  const children = newChildren.map((newChild) => {
+    const oldChild = oldChildrenById.get(identifyNode(newChild))?.shift();
+    return oldChild ? updateNode(oldChild, newChild) : newChild;
+  });
+  [...oldChildrenById.values()].flat().forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    if (parent.childNodes[index] !== child) {
+      parent.insertBefore(child, parent.childNodes[index] ?? null);
     }
-  };
-  const runPoll = async () => {
-    if (signal.aborted) {
-      return;
-    }
-    if (!document.hidden) {
-      // An earlier error is more specific than the delay.
-      const overdueTimer = setTimeout(
-        () => showError(errorText.textContent || `${location.host} has not answered for ${OVERDUE_MILLIS / 1000} s`),
-        OVERDUE_MILLIS,
-      );
-      showError(await refresh().then(() => "", (error) => error.message));
-      clearTimeout(overdueTimer);
-    }
-    setTimeout(runPoll, POLL_INTERVAL_MILLIS);
-  };
-  runPoll();
-  return errorText;
+  });
+}
+
+function updateNode(node, newNode) {
+  if (node.isEqualNode(newNode)) {
+    return node;
+  }
+  if (node instanceof Text) {
+    return Object.assign(node, { data: newNode.data });
+  }
+  node.getAttributeNames().filter((name) => !newNode.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+  [...newNode.attributes].forEach(({ name, value }) => node.setAttribute(name, value));
+  updateChildren(node, [...newNode.childNodes]);
+  return node;
 }

@@ -2,6 +2,9 @@
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 
+/** The count of a list of failures. */
+export const formatTotal = ({ count, is_partial }) => `${is_partial ? "at least " : ""}${formatCount(count)}`;
+
 export function formatBytes(byteCount) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB"];
   const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), units.length - 1);

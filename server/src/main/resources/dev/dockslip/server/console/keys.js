@@ -2,9 +2,11 @@
 
 import { fetchJson } from "./api.js";
 import { createBox, createElement, createErrorText, createKeyLink, createNote, createPanel, createTable } from "./elements.js";
+import { navigateTo } from "./navigation.js";
 
 export function createKeysPage(signal, parameters) {
   const typeSelect = document.querySelector("#search").elements.type.cloneNode(true);
+  typeSelect.querySelector("option[value='']").remove();
   typeSelect.value = parameters.get("type") ?? typeSelect.value;
   const type = typeSelect.value;
   const where = parameters.get("where") ?? "";
@@ -14,12 +16,7 @@ export function createKeysPage(signal, parameters) {
   const form = createElement("form", { className: "row" }, typeSelect, filterInput, createElement("button", {}, "Search"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const hash = `#keys?${new URLSearchParams({ type: typeSelect.value, where: filterInput.value.trim() })}`;
-    if (location.hash === hash) {
-      dispatchEvent(new HashChangeEvent("hashchange"));
-    } else {
-      location.hash = hash;
-    }
+    navigateTo(`#keys?${new URLSearchParams({ type: typeSelect.value, where: filterInput.value.trim() })}`);
   });
 
   const errorText = createErrorText();

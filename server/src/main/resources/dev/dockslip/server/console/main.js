@@ -1,13 +1,15 @@
-// Sign-in, and the choice of a page by the URL's fragment: #overview, #failures, #keys?type=T&where=W or #key?type=T&key=K.
+// Sign-in, and the choice of a page by the URL's fragment: #overview, #failures, #keys?type=T&where=W, #key?type=T&key=K or #search?key=K.
 
 import { fetchJson, hasToken, removeToken, session, storeToken } from "./api.js";
-import { createElement, createErrorText, formatKeyUrl } from "./elements.js";
+import { createErrorText, formatKeyUrl } from "./elements.js";
 import { createFailuresPage } from "./failures.js";
 import { createKeyPage } from "./key.js";
 import { createKeysPage } from "./keys.js";
+import { navigateTo, restoreScrollPosition } from "./navigation.js";
 import { createOverviewPage } from "./overview.js";
+import { createSearchPage } from "./search.js";
 
-const PAGES = new Map([["#failures", createFailuresPage], ["#key", createKeyPage], ["#keys", createKeysPage]]);
+const PAGES = new Map([["#failures", createFailuresPage], ["#key", createKeyPage], ["#keys", createKeysPage], ["#search", createSearchPage]]);
 
 const main = document.querySelector("main");
 const searchForm = document.querySelector("#search");
@@ -23,12 +25,14 @@ function showPage() {
   document.querySelectorAll("nav a").forEach((link) => {
     link.ariaCurrent = link.hash === (name || "#overview") ? "page" : null;
   });
-  searchForm.elements.type.value = parameters.get("type") ?? searchForm.elements.type.value;
+  restoreScrollPosition(pageController.signal);
   try {
     main.replaceChildren(...(PAGES.get(name) ?? createOverviewPage)(pageController.signal, parameters));
   } catch (error) {
     main.replaceChildren(createErrorText(error.message));
   }
+  const subject = name === "#key" ? `${parameters.get("key")} (${parameters.get("type")})` : main.querySelector("h1")?.textContent;
+  document.title = subject ? `${subject} – Dockslip` : "Dockslip";
 }
 
 function showSignIn(message) {
@@ -36,6 +40,7 @@ function showSignIn(message) {
   removeEventListener("hashchange", showPage);
   removeToken();
   main.replaceChildren();
+  document.title = "Dockslip";
   searchForm.hidden = signOutButton.hidden = true;
   signInForm.hidden = false;
   signInForm.querySelector(".error").textContent = message;
@@ -45,7 +50,7 @@ function showSignIn(message) {
 async function startSession() {
   try {
     const { key_types } = await fetchJson("/v1/application");
-    searchForm.elements.type.replaceChildren(...key_types.map((type) => createElement("option", { value: type }, type)));
+    searchForm.elements.type.replaceChildren(new Option("Any type", ""), ...key_types.map((type) => new Option(type, type)));
   } catch (error) {
     if (error.status === 403) {
       showSignIn(error.message);
@@ -75,7 +80,8 @@ signInForm.addEventListener("submit", (event) => {
 });
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = formatKeyUrl(searchForm.elements.type.value, searchForm.elements.key.value);
+  const [type, key] = [searchForm.elements.type.value, searchForm.elements.key.value];
+  navigateTo(type !== "" && key === key.trim() ? formatKeyUrl(type, key) : `#search?${new URLSearchParams({ type, key })}`);
 });
 
 startSession();

@@ -3,9 +3,10 @@
 import { fetchJson } from "./api.js";
 import { LiveChart } from "./chart.js";
 import {
-  createBadge, createBox, createElement, createKeyLink, createNote, createPanel, createTable, setContent, startPolling,
+  createBadge, createBox, createElement, createKeyLink, createNote, createPanel, createTable, setContent,
 } from "./elements.js";
-import { formatBytes, formatCount, formatMillis } from "./format.js";
+import { formatBytes, formatCount, formatMillis, formatTotal } from "./format.js";
+import { startCostlyPolling, startPolling } from "./polling.js";
 
 /** A service's state describes the attempts that finished within this time. */
 const SERVICE_WINDOW_MILLIS = 10_000;
@@ -24,12 +25,12 @@ const backlogChart = new LiveChart("Backlog size", formatBytes);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
 export function createOverviewPage(signal) {
-  const [health, pausedKeys, nodes, hotKeys, services, subscriptions, partitions] =
-    Array.from({ length: 7 }, () => createBox(""));
+  const [health, pausedKeys, deadLetters, nodes, hotKeys, services, subscriptions, partitions] =
+    Array.from({ length: 8 }, () => createBox(""));
   const charts = createBox("charts", [runChart, timerChart, lagChart, backlogChart].map((chart) => chart.element));
   let serviceSamples = [];
 
-  const clusterError = startPolling(signal, [health, nodes, services, hotKeys, subscriptions, partitions, charts], async () => {
+  const clusterError = startPolling(signal, [health, pausedKeys, nodes, services, hotKeys, subscriptions, partitions, charts], async () => {
     const cluster = await fetchJson("/v1/cluster");
     const statuses = cluster.partitions.flatMap((partition) => partition.status ?? []);
     const lags = statuses.flatMap((status) => status.subscriptions);
@@ -40,6 +41,7 @@ export function createOverviewPage(signal) {
     lagChart.addSample(getIfComplete(sumValues(lags, (lag) => lag.emit_count)));
     backlogChart.addSample(getIfComplete(sumValues(statuses, (status) => status.backlog_bytes)));
     setContent(health, createHealthBadges(cluster));
+    setContent(pausedKeys, createFailureLink("Paused keys", { count: cluster.paused_key_count, is_partial: !cluster.serving }));
     setContent(nodes, createNodeTable(cluster.nodes));
     const now = performance.now();
     serviceSamples = [...serviceSamples, { time: now, totals: cluster.services }].filter(({ time }) => now - time <= SERVICE_WINDOW_MILLIS);
@@ -48,14 +50,12 @@ export function createOverviewPage(signal) {
     setContent(subscriptions, cluster.serving ? createSubscriptionTable(lags) : createNote("Not all partitions answered."));
     setContent(partitions, createPartitionTable(cluster.partitions));
   }, () => setContent(health, createBox("row", createBadge("Health unknown", "muted"))));
-  const pausedKeyError = startPolling(signal, [pausedKeys], async () => {
-    const { entries, has_more } = await fetchJson("/v1/paused-keys");
-    const badge = createBadge(`Paused keys: ${entries.length}${has_more ? "+" : ""}`, entries.length ? "warning" : "muted");
-    setContent(pausedKeys, createElement("a", { href: "#failures" }, badge));
+  const deadLetterError = startCostlyPolling(signal, [deadLetters], async () => {
+    setContent(deadLetters, createFailureLink("Dead letters", await fetchJson("/v1/dead-letters?limit=1&count=true")));
   });
 
   return [
-    createElement("div", { id: "health", className: "row" }, createElement("h1", {}, "Cluster"), health, pausedKeys, pausedKeyError),
+    createElement("div", { id: "health", className: "row" }, createElement("h1", {}, "Cluster"), health, pausedKeys, deadLetters, deadLetterError),
     clusterError,
     charts,
     createBox(
@@ -67,6 +67,10 @@ export function createOverviewPage(signal) {
     ),
     createPanel("partitions", "Partitions", partitions),
   ];
+}
+
+function createFailureLink(label, total) {
+  return createElement("a", { href: "#failures" }, createBadge(`${label}: ${formatTotal(total)}`, total.count > 0 ? "warning" : "muted"));
 }
 
 function createHealthBadges(cluster) {

@@ -7,7 +7,7 @@ const createJsonText = (value) => value !== undefined && createCode(formatJson(v
 
 const createName = (name) => createElement("b", {}, name, " ");
 
-export function createRecordItem(record) {
+export function createRecordItem(record, isLetterGone = false) {
   const { input } = record;
   const details = [
     ["Input", [createJsonText(input.payload)]],
@@ -29,7 +29,7 @@ export function createRecordItem(record) {
       createRefusalBadge(input),
       record.redriven && createBadge("redriven", "warning"),
       record.failed_run_count > 0 && createBadge(`Failed runs: ${record.failed_run_count}`, "warning"),
-      record.error && createBadge("dead letter", "bad"),
+      record.error && (isLetterGone ? createBadge("dead letter, since redriven or discarded", "muted") : createBadge("dead letter", "bad")),
       createBox("actions", createNote(formatTime(record.time))),
     ),
     createErrorText(record.error),

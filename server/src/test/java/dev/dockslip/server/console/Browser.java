@@ -7,10 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -78,13 +81,26 @@ final class Browser implements AutoCloseable {
     }
   }
 
-  /** Clicks the element once it exists. A refresh may replace it between lookup and click. */
+  void waitForScript(String expression) {
+    waitUntil(expression, () -> Boolean.TRUE.equals(driver.executeScript("return " + expression)));
+  }
+
   void clickElement(String xpath) {
+    useElement(xpath, WebElement::click);
+  }
+
+  /** Focuses the element and presses Enter, which works wherever a refresh moves it. */
+  void pressElement(String xpath) {
+    useElement(xpath, element -> element.sendKeys(Keys.ENTER));
+  }
+
+  /** Waits until the element exists. A refresh may replace it between lookup and action. */
+  private void useElement(String xpath, Consumer<WebElement> action) {
     waitUntil(
-        xpath + " is clicked",
+        xpath + " is used",
         () -> {
           try {
-            driver.findElement(By.xpath(xpath)).click();
+            action.accept(driver.findElement(By.xpath(xpath)));
             return true;
           } catch (NoSuchElementException | StaleElementReferenceException _) {
             return false;

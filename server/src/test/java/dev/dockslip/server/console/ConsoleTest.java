@@ -4,6 +4,7 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import static dev.dockslip.server.Step.Action.CALL;
 import static dev.dockslip.server.Step.Action.CALL_AT_MOST_ONCE;
 import static dev.dockslip.server.Step.Action.EMIT;
+import static dev.dockslip.server.Step.Action.FAIL_TERMINALLY_UNTIL_FILE_EXISTS;
 import static dev.dockslip.server.Step.Action.FAIL_UNTIL_FILE_EXISTS;
 import static dev.dockslip.server.Step.Action.INCREMENT;
 import static dev.dockslip.server.Step.Action.PUT_ENTRY;
@@ -32,7 +33,9 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.interactions.WheelInput;
 
 /** The console in Chromium, against three node processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -40,6 +43,7 @@ import org.openqa.selenium.interactions.Actions;
 @Tag("program:chromedriver")
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)> a/b?c#d&e+f%20 é";
+  private static final String LETTER_ROWS = "#dead-letters tbody tr";
 
   private ScriptedCluster cluster;
   private Browser browser;
@@ -215,6 +219,7 @@ class ConsoleTest {
 
     cluster.createSignalFile("retried");
     browser.clickElement("//tr[.//code='retried']//button[.='Retry']");
+    waitUntil("the row is gone", () -> !browser.getText("#paused-keys").contains("retried"));
     browser.clickElement("//tr[.//code='skipped']//button[.='Skip']");
     browser.driver.switchTo().alert().accept();
 
@@ -323,6 +328,152 @@ class ConsoleTest {
 
     assertThat(ScriptedCluster.awaitReply(call)).containsExactly("sent");
     assertThat(browser.readLog()).isEmpty();
+  }
+
+  /** One test, because the letters take the most time. */
+  @Test
+  void manyDeadLettersAreManageable() throws IOException {
+    String signalFile = cluster.getSignalFile("letters");
+    IntStream.range(0, 130)
+        .mapToObj(
+            index ->
+                cluster.submitScript(
+                    "letter-" + index,
+                    FAIL_TERMINALLY_UNTIL_FILE_EXISTS.with(signalFile),
+                    INCREMENT.toStep()))
+        .toList()
+        .forEach(Conditions::awaitResult);
+    cluster.createSignalFile("letters");
+    try {
+      openPage(cluster.nodes.getNode(1), "");
+      browser.waitForText("#health", "Dead letters: 130");
+      checkPagingAndBack();
+      checkFilterAndNarrowWindow();
+      checkRedriveByKeyboard();
+      checkCommandsOnKeyPages();
+    } finally {
+      Conditions.awaitResult(cluster.admin.discardDeadLetters("", ""));
+    }
+  }
+
+  private void checkPagingAndBack() {
+    browser.pressElement("//nav/a[.='Failures']");
+    browser.waitForText("#dead-letters", "1 to 100 of 130");
+    browser.pressElement("//*[@id='dead-letters']//button[.='Next']");
+    browser.waitForText("#dead-letters", "101 to 130 of 130");
+    assertThat(browser.driver.findElements(By.cssSelector(LETTER_ROWS))).hasSize(30);
+
+    browser.driver.executeScript(
+        """
+        // Otherwise a refresh can change the position.
+        document.body.style.overflowAnchor = "none";
+        scrollTo(0, 300);
+        document.querySelector(arguments[0]).click();
+        """,
+        LETTER_ROWS + " a");
+    browser.waitForText("h1", "letter-");
+    browser.driver.navigate().back();
+    browser.waitForText("#dead-letters", "101 to 130 of 130");
+    browser.waitForScript("scrollY === 300");
+  }
+
+  private void checkFilterAndNarrowWindow() {
+    browser.submitText("contains", " letter-12 ");
+    browser.waitForText("#dead-letters h2", "Dead letters 11");
+
+    browser.driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      browser.waitForScript(
+          """
+          innerWidth === 390 && document.documentElement.scrollWidth <= 390
+            && [...document.querySelectorAll("#dead-letters td")].every((cell) => {
+              const { width, right } = cell.getBoundingClientRect();
+              return width > 250 && right <= 390;
+            })""");
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  private void checkRedriveByKeyboard() {
+    String nextKey = browser.getText(LETTER_ROWS + ":nth-child(4) code");
+
+    browser.pressElement("//*[@id='dead-letters']//tbody/tr[3]//button[.='Redrive']");
+
+    browser.waitForText("#dead-letters h2", "Dead letters 10");
+    assertThat(browser.driver.switchTo().activeElement().findElement(By.tagName("code")).getText())
+        .isEqualTo(nextKey);
+  }
+
+  private void checkCommandsOnKeyPages() {
+    openPage(cluster.nodes.getNode(1), "#key?type=script&key=letter-1");
+    browser.pressElement("//button[.='Discard']");
+    browser.driver.switchTo().alert().accept();
+    browser.waitForText("#timeline", "since redriven or discarded");
+    assertThat(browser.getText("#dead-letters")).isEmpty();
+
+    openPage(cluster.nodes.getNode(1), "#key?type=script&key=letter-2");
+    // The timeline does not move under the pointer.
+    new Actions(browser.driver).moveToLocation(0, 0).perform();
+    browser.waitForText("#timeline", "scripted terminal failure");
+    browser.pressElement("//button[.='Redrive']");
+    browser.waitForText("#state", "count 1");
+    browser.waitForText(".timeline li", "State count 1");
+  }
+
+  /** Uses a table that no refresh can move, on a page that polls nothing. */
+  @Test
+  void clickAfterWheelScrollingIsAccepted() {
+    openPage(cluster.nodes.getNode(1), "#key?type=script&key=.");
+    browser.waitForText("main", "a browser cannot request");
+    browser.driver.executeAsyncScript(
+        """
+        Promise.all([import("/console/commands.js"), import("/console/failures.js")]).then(([commands, failures]) => {
+          const outcomeText = commands.createOutcomeText();
+          const letters = Array.from({ length: 80 }, (_, index) => ({ key_type: "script", key: `row-${index}`, invocation_id: 1, error: "" }));
+          document.querySelector("main").replaceChildren(outcomeText,
+            failures.createFailureTable(letters, "", (letter) => commands.createDeadLetterButtons(letter, outcomeText)));
+        }).then(arguments[0]);
+        """);
+    List<WebElement> buttons = browser.driver.findElements(By.xpath("//button[.='Redrive']"));
+    WebElement firstButton = buttons.getFirst();
+    int distance = buttons.get(3).getRect().y - firstButton.getRect().y;
+
+    new Actions(browser.driver)
+        .moveToElement(firstButton)
+        .scrollFromOrigin(WheelInput.ScrollOrigin.fromElement(firstButton), 0, distance)
+        .perform();
+    browser.waitForScript("Math.round(scrollY) === " + distance);
+    // Scroll events precede a frame's callbacks.
+    browser.driver.executeAsyncScript("requestAnimationFrame(arguments[0])");
+    new Actions(browser.driver).click().perform();
+
+    browser.waitForText("#outcome", "Redrive of row-3");
+  }
+
+  @Test
+  void searchFindsPastedKeyOfAnyTypeAndShowsItsMap() {
+    cluster.runScript(
+        "mapped",
+        IntStream.range(0, 101)
+            .mapToObj(index -> PUT_ENTRY.with("entry-%03d".formatted(index), "value " + index))
+            .toArray(Step[]::new));
+    openPage(cluster.nodes.getNode(1), "#keys");
+    browser.waitForText("#search", "Any type");
+
+    browser.submitText("key", " mapped ");
+
+    browser.waitForText("#maps", "entries", "entry-099 \"value 99\"");
+    assertThat(browser.driver.getTitle()).startsWith("mapped (script)");
+    browser.pressElement("//*[@id='maps']//button[.='Show more']");
+    browser.waitForText("#maps", "entry-000", "entry-100");
+
+    openKey("absent");
+    browser.waitForText("main", "No such key");
+    openPage(cluster.nodes.getNode(1), "#search?key=absent");
+    browser.waitForText("#matches", "No such key.");
   }
 
   @Test
