@@ -17,13 +17,14 @@ final class TimerOrderChecker {
   private final Checker checker;
   /** Start and end, in epoch milliseconds, of each time in which a leader considered a client silent. */
   private final List<long[]> silenceIntervals = new ArrayList<>();
-  /** These inputs have no receipt. */
-  private final Map<Integer, List<Input>> failingInputsByKey = new HashMap<>();
+  /** The inputs that have failed or timed out, and so may have no receipt. */
+  private final Map<Integer, List<Input>> failedInputsByKey = new HashMap<>();
 
   TimerOrderChecker(FaultRun run, Checker checker) throws Exception {
     this.run = run;
     this.checker = checker;
-    run.inputs.values().stream().filter(input -> input.operation == Operation.FAIL).forEach(input -> failingInputsByKey.computeIfAbsent(input.key, key -> new ArrayList<>()).add(input));
+    run.inputs.values().stream().filter(input -> input.operation == Operation.FAIL || input.status == Outcome.Status.UNKNOWN || input.status == Outcome.Status.NOT_APPLIED)
+        .forEach(input -> failedInputsByKey.computeIfAbsent(input.key, key -> new ArrayList<>()).add(input));
     for (int nodeId : run.cluster.nodeIds) {
       Map<String, long[]> intervalsByClient = new HashMap<>();
       for (Matcher matcher = SILENCE.matcher(run.cluster.readLog(nodeId)); matcher.find(); ) {
@@ -68,8 +69,12 @@ final class TimerOrderChecker {
     if (runTime - dueTime <= DEADLINE_MILLIS) return;
     if (runTime - previousTime <= DEADLINE_MILLIS) {
       run.incrementCount("late timers behind an invocation of their key");
-    } else if (isAnyClientSilent(dueTime, runTime)) {
-      run.addViolation("TIMER-3 with a silent client", "timer of key %d, due at %s, fired %d ms late", key, Instant.ofEpochMilli(dueTime), runTime - dueTime);
+    } else if (receipts.subList(index, receipts.size()).stream().map(Receipt::values)
+        .anyMatch(values -> isEvent(values) && run.inputs.get(values[1]).submitEpochMillis < dueTime + WATERMARK_TOLERANCE_MILLIS)) {
+      run.incrementCount("late timers that waited for an input which ran later");
+    } else if (failedInputsByKey.getOrDefault(key, List.of()).stream().anyMatch(input -> input.submitEpochMillis < dueTime + WATERMARK_TOLERANCE_MILLIS
+        && input.submitEpochMillis + (input.outcomeMicros - input.submitMicros) / 1000 > runTime - DEADLINE_MILLIS)) {
+      run.incrementCount("late timers that waited for an input which failed");
     } else {
       run.addViolation("TIMER-3", "timer of key %d, due at %s, fired %d ms late; its invocation started %d ms late, with a watermark %d ms before its due time",
           key, Instant.ofEpochMilli(dueTime), runTime - dueTime, firing[3] - dueTime, dueTime - firing[8]);
@@ -82,24 +87,27 @@ final class TimerOrderChecker {
     long minTime = firing[6] - WATERMARK_TOLERANCE_MILLIS;
     java.util.function.Predicate<Input> isLaterInput = other -> (other.producerId != input.producerId || input.producerId < 0)
         && other.lastSubmitEpochMillis >= minTime && other.submitEpochMillis <= firing[7];
+    // An input that fires a timer is the key's next invocation, apart from further timers.
+    Optional<long[]> next = earlierReceipts.stream().map(Receipt::values).filter(values -> getOperation(values) != Operation.TIMER_FIRED).findFirst();
     String cause;
     if (input.lastSubmitEpochMillis >= firing[6] - Checker.ORDER_TOLERANCE_MILLIS) {
       cause = "a later attempt";
-    } else if (earlierReceipts.stream().map(Receipt::values).anyMatch(values -> isEvent(values) && isLaterInput.test(run.inputs.get(values[1])))
-        || failingInputsByKey.getOrDefault(input.key, List.of()).stream().anyMatch(isLaterInput)) {
+    } else if (next.filter(values -> isEvent(values) && isLaterInput.test(run.inputs.get(values[1]))).isPresent()
+        || failedInputsByKey.getOrDefault(input.key, List.of()).stream().filter(other -> other.operation == Operation.FAIL).anyMatch(
+            isLaterInput.and(other -> other.submitEpochMillis + (other.outcomeMicros - other.submitMicros) / 1000 >= firing[3]))) {
       cause = "another producer's later input";
-    } else if (earlierReceipts.stream().map(Receipt::values).anyMatch(values -> getOperation(values) == Operation.MESSAGE)) {
+    } else if (next.filter(values -> getOperation(values) == Operation.MESSAGE).isPresent()) {
       cause = "a message";
     } else if (input.status == Outcome.Status.UNKNOWN) {
       cause = "a delivery timeout";
     } else if (isAnyClientSilent(firing[3] - 1000, firing[7])) {
       cause = "a silent client";
     } else {
-      run.addViolation("TIMER-4", "%s was submitted %d ms before the due time %s of a timer that ran first, %d ms late and with a watermark %d ms before its due time; %d invocations were between",
-          describeInput(input), firing[6] - input.lastSubmitEpochMillis, Instant.ofEpochMilli(firing[6]), firing[7] - firing[6], firing[6] - firing[8], earlierReceipts.size() - 1);
+      run.addViolation("TIMER-4", "%s was submitted %d ms before the due time %s of a timer that ran first, %d ms late and with a watermark %d ms before its due time; the next invocation was %s",
+          describeInput(input), firing[6] - input.lastSubmitEpochMillis, Instant.ofEpochMilli(firing[6]), firing[7] - firing[6], firing[6] - firing[8], next.map(values -> getOperation(values) + " of " + describeInput(run.inputs.get(values[1]))).orElse("that input"));
       return;
     }
-    run.incrementCount("inputs overtaken after " + cause);
+    run.incrementCount("overtakings after " + cause);
   }
 
   private boolean isAnyClientSilent(long startMillis, long endMillis) {
