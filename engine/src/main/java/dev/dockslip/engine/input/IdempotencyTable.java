@@ -100,6 +100,12 @@ public final class IdempotencyTable implements InputOutcomes {
     return findRow(key, PRODUCER_PREFIX + request.idempotencyKey()) != null;
   }
 
+  boolean isRepeat(Request.SubmitEvent request) {
+    KeyId keyId = new KeyId(request.keyType(), request.key());
+    return findRow(keyId, PRODUCER_PREFIX + request.idempotencyKey(), /* mayBeWaiting= */ true)
+        != null;
+  }
+
   /** Returns the event to run, or null if it is a duplicate, which is answered from its row. */
   Trigger.@Nullable Event admitEvent(Caller caller, KeyRow key, Request.SubmitEvent request) {
 

@@ -106,7 +106,10 @@ public final class InputAdmission {
     queue.add(
         new QueuedRequest(
             caller, request, arrivalNanos, byteCount, sender, keyIds, keyLoader.getOpenBatch()));
-    arrivals.addRequest(context.clock().getTimeAt(arrivalNanos), keyIds);
+    arrivals.addRequest(
+        context.clock().getTimeAt(arrivalNanos),
+        keyIds,
+        index -> isDuplicate(caller, request, index));
     queuedBytes += byteCount;
   }
 
@@ -365,6 +368,12 @@ public final class InputAdmission {
       case Request.SubmitEvent _ -> null;
       default -> "";
     };
+  }
+
+  private boolean isDuplicate(Caller caller, Request request, int index) {
+    return request instanceof Request.Produce batch
+        ? batch.inputs().get(index).position() <= getUsedPosition(batch, caller.session())
+        : idempotencyKeys.isRepeat((Request.SubmitEvent) request);
   }
 
   private boolean isRepeat(Request.Produce batch, Session session) {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Tells when the inputs that a key has yet to receive arrived. It mirrors the queue of {@link
@@ -14,21 +15,27 @@ public final class QueuedArrivals {
   private static final class Arrival {
     final long time;
     final List<KeyId> keyIds;
+
+    /**
+     * Whether the input at an index has been accepted from another request, so nothing waits for
+     * it.
+     */
+    final IntPredicate isDuplicate;
+
     int admittedCount;
 
-    Arrival(long time, List<KeyId> keyIds) {
+    Arrival(long time, List<KeyId> keyIds, IntPredicate isDuplicate) {
+      this.isDuplicate = isDuplicate;
       this.time = time;
       this.keyIds = keyIds;
     }
-
-    List<KeyId> getWaitingKeyIds() {
-      return keyIds.subList(admittedCount, keyIds.size());
-    }
   }
+
+  private record QueuedInput(Arrival arrival, int index) {}
 
   private final ArrayDeque<Arrival> indexedArrivals = new ArrayDeque<>();
   private final ArrayDeque<Arrival> unindexedArrivals = new ArrayDeque<>();
-  private final Map<KeyId, ArrayDeque<Arrival>> arrivalsByKey = new HashMap<>();
+  private final Map<KeyId, ArrayDeque<QueuedInput>> inputsByKey = new HashMap<>();
 
   /** Every request that arrived before this time has been added. */
   private long handledTime;
@@ -47,8 +54,8 @@ public final class QueuedArrivals {
     return oldest == null ? Long.MAX_VALUE : oldest.time;
   }
 
-  void addRequest(long arrivalTime, List<KeyId> keyIds) {
-    unindexedArrivals.add(new Arrival(arrivalTime, keyIds));
+  void addRequest(long arrivalTime, List<KeyId> keyIds, IntPredicate isDuplicate) {
+    unindexedArrivals.add(new Arrival(arrivalTime, keyIds, isDuplicate));
     advanceHandledTime(arrivalTime);
   }
 
@@ -58,7 +65,7 @@ public final class QueuedArrivals {
     if (oldest == null) {
       unindexedArrivals.element().admittedCount++;
     } else {
-      removeFromIndex(oldest.keyIds.get(oldest.admittedCount++));
+      removeFromIndex(oldest, oldest.admittedCount++);
     }
   }
 
@@ -66,34 +73,50 @@ public final class QueuedArrivals {
     if (indexedArrivals.isEmpty()) {
       unindexedArrivals.remove();
     } else {
-      indexedArrivals.remove().getWaitingKeyIds().forEach(this::removeFromIndex);
+      Arrival oldest = indexedArrivals.remove();
+      for (int index = oldest.admittedCount; index < oldest.keyIds.size(); index++) {
+        removeFromIndex(oldest, index);
+      }
     }
   }
 
-  /** Returns whether an input of {@code keyId} that arrived before {@code time} is queued. */
+  /** Returns whether a new input of {@code keyId} that arrived before {@code time} is queued. */
   public boolean hasInputBefore(KeyId keyId, long time) {
     return getOldestTime() < time && findNextQueuedTime(keyId) < time;
   }
 
-  /** Returns when the first queued input of {@code keyId} arrived, or else the handled time. */
+  /** Returns when the first queued new input of {@code keyId} arrived, or else the handled time. */
   public long findNextQueuedTime(KeyId keyId) {
     while (!unindexedArrivals.isEmpty()) {
       Arrival arrival = unindexedArrivals.remove();
       indexedArrivals.add(arrival);
-      for (KeyId queuedKeyId : arrival.getWaitingKeyIds()) {
-        arrivalsByKey.computeIfAbsent(queuedKeyId, _ -> new ArrayDeque<>(1)).add(arrival);
+      for (int index = arrival.admittedCount; index < arrival.keyIds.size(); index++) {
+        inputsByKey
+            .computeIfAbsent(arrival.keyIds.get(index), _ -> new ArrayDeque<>(1))
+            .add(new QueuedInput(arrival, index));
       }
     }
-    ArrayDeque<Arrival> arrivals = arrivalsByKey.get(keyId);
-    return arrivals == null ? handledTime : arrivals.element().time;
+    ArrayDeque<QueuedInput> inputs = inputsByKey.get(keyId);
+    while (inputs != null && !inputs.isEmpty()) {
+      QueuedInput input = inputs.element();
+      if (!input.arrival().isDuplicate.test(input.index())) {
+        return input.arrival().time;
+      }
+      inputs.remove();
+    }
+    inputsByKey.remove(keyId);
+    return handledTime;
   }
 
-  private void removeFromIndex(KeyId keyId) {
-    arrivalsByKey.computeIfPresent(
-        keyId,
-        (_, arrivals) -> {
-          arrivals.remove();
-          return arrivals.isEmpty() ? null : arrivals;
+  /** A lookup may have removed the input as a duplicate. */
+  private void removeFromIndex(Arrival arrival, int index) {
+    inputsByKey.computeIfPresent(
+        arrival.keyIds.get(index),
+        (_, inputs) -> {
+          if (inputs.element().equals(new QueuedInput(arrival, index))) {
+            inputs.remove();
+          }
+          return inputs.isEmpty() ? null : inputs;
         });
   }
 }

@@ -285,6 +285,12 @@ public final class TimerIndex {
 
     /** Returns the next page's hints, which may be none. */
     List<Hint> readHints(long time) {
+      // A page waits for its latest hint, so released hints share none with later ones.
+      List<Hint> released = scanHints(Math.min(time, clients.getReleaseTime()));
+      return released.isEmpty() ? scanHints(time) : released;
+    }
+
+    private List<Hint> scanHints(long time) {
       long limitTime = Math.min(time, lastTime);
       if (nextTime > limitTime) {
         return List.of();

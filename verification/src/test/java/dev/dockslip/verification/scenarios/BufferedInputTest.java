@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.FiredTimer;
@@ -9,6 +10,9 @@ import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -21,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,20 +47,7 @@ class BufferedInputTest extends SimulatedScenario {
   private int workCount;
 
   BufferedInputTest() {
-    EngineLimits limits = EngineLimits.DEFAULT;
-    nodeSettings =
-        nodeSettings.withLimits(
-            new EngineLimits(
-                limits.fullEntryBytes(),
-                limits.maxEntryBytes(),
-                limits.maxUncommittedEntryCount(),
-                limits.maxRoundStepCount(),
-                /* maxDetachedRunCount= */ 20,
-                limits.pageRowCount(),
-                limits.maxBlockBytes(),
-                limits.maxDetailBytes(),
-                limits.maxCallWindowCount(),
-                limits.maxUndeliveredBytesPerKey()));
+    setLimits(EngineLimits.DEFAULT.pageRowCount());
     eventHandler =
         (context, event) -> {
           switch (event) {
@@ -90,6 +82,30 @@ class BufferedInputTest extends SimulatedScenario {
         new SimulatedWorkerScheduler.Settings(0.1, 1, 200),
         defaults.maxDiskLatencyMillis(),
         defaults.snapshotChunkBytes());
+  }
+
+  @Test
+  void timerDoesNotWaitForQueuedDuplicates() {
+    armTimers("batched", "single");
+    RawConnection connection = connectToLeader();
+    connection.exchangeRequest(
+        new Request.OpenProducer(0, "raw", 0, 1), Response.ProducerOpened.class);
+    byte[] work = "work".getBytes(UTF_8);
+    Request batch =
+        new Request.Produce(
+            0, "raw", 1, 0, 0, List.of(new Input(1, ITEMS.name(), "batched", work)));
+    Request event = new Request.SubmitEvent(0, ITEMS.name(), "single", "id", work, 0);
+    List<Input> backlog =
+        IntStream.range(2, 10_000)
+            .mapToObj(position -> new Input(position, ITEMS.name(), "other" + position, work))
+            .toList();
+    Stream.of(batch, event, new Request.Produce(0, "raw", 1, 1, 0, backlog), batch, event)
+        .forEach(connection::sendRequest);
+
+    runUntilDueTime(Duration.ofSeconds(2));
+
+    assertThat(connection.getUnreadResponses()).as("the duplicates are still queued").hasSize(2);
+    assertTimelyFirings("batched", "single");
   }
 
   @Test
@@ -370,6 +386,31 @@ class BufferedInputTest extends SimulatedScenario {
     assertCompleteFirings("second");
   }
 
+  /** The cursor reads the last early timer only after the first wait, when the late one is due. */
+  @Test
+  void clientThatCrashesAfterADueTimeDoesNotDelayThatTimer() {
+    setLimits(/* pageRowCount= */ 2);
+    armTimers();
+    List<SimulatedClient> processes =
+        List.of(new SimulatedClient(cluster, "first"), new SimulatedClient(cluster, "second"));
+    processes.forEach(
+        process ->
+            awaitResult(connectClient(process).openProducerAsync(ProducerSettings.anonymous())));
+    dueTime = getTrueTime().plusMillis(6_000);
+    processEvent("late", "arm");
+    dueTime = dueTime.minusMillis(2_500);
+    String[] earlyKeys = createNames("early", 65).toArray(String[]::new);
+    processEvents(List.of(earlyKeys), "arm");
+
+    runUntilDueTime(Duration.ofMillis(-100));
+    processes.getFirst().kill();
+    runUntilDueTime(Duration.ofMillis(2_400));
+    processes.getLast().kill();
+    runUntilDueTime(MAX_LATENESS);
+
+    assertTimelyFirings(earlyKeys);
+  }
+
   @Test
   void clientThatHasCrashedDelaysTimersOnceAndIsThenForgotten() {
     armTimers();
@@ -464,6 +505,23 @@ class BufferedInputTest extends SimulatedScenario {
 
     assertThat(outcome).as("outcome of the input with a call").isDone();
     assertThat(workCount).isLessThan(5_000);
+  }
+
+  private void setLimits(int pageRowCount) {
+    EngineLimits limits = EngineLimits.DEFAULT;
+    nodeSettings =
+        nodeSettings.withLimits(
+            new EngineLimits(
+                limits.fullEntryBytes(),
+                limits.maxEntryBytes(),
+                limits.maxUncommittedEntryCount(),
+                limits.maxRoundStepCount(),
+                /* maxDetachedRunCount= */ 20,
+                pageRowCount,
+                limits.maxBlockBytes(),
+                limits.maxDetailBytes(),
+                limits.maxCallWindowCount(),
+                limits.maxUndeliveredBytesPerKey()));
   }
 
   private void runUntilDueTime(Duration offset) {
