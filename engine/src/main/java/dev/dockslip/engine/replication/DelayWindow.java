@@ -48,6 +48,11 @@ final class DelayWindow {
     return isExpired(nowNanos) ? 0 : sortedDelays[INTERVAL_COUNT / 2];
   }
 
+  /** Returns whether a busy node's window would still hold the latest sample in its median. */
+  boolean hasRecentSample(long nowNanos) {
+    return nowNanos - intervalStartNanos < 2 * INTERVAL_NANOS;
+  }
+
   private boolean isExpired(long nowNanos) {
     return nowNanos - intervalStartNanos > EXPIRY_NANOS;
   }

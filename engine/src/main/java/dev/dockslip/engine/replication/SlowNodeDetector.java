@@ -190,7 +190,9 @@ final class SlowNodeDetector {
     updateReportedFigures(links, nowNanos);
 
     long cpuNanos = tickDelays.getLastingNanos(nowNanos);
-    long diskNanos = syncDelays.getLastingNanos(nowNanos);
+    // An idle log keeps its old samples, after busy peers have replaced theirs of the same time.
+    long diskNanos =
+        isSlow() || syncDelays.hasRecentSample(nowNanos) ? syncDelays.getLastingNanos(nowNanos) : 0;
     long linkNanos =
         findDelayOfMostLinks(
             links,

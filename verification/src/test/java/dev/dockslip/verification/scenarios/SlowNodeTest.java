@@ -60,6 +60,26 @@ class SlowNodeTest extends LoadScenario {
     assertThat(leases.findViolation()).isNull();
   }
 
+  @Test
+  void slowSyncsOfAllNodesDoNotCountAgainstOneThatIsIdleAfterwards() {
+    foundingNodeCount = 4;
+    partitionCount = 4;
+    Load load = startLoad();
+    List<Long> terms = listTerms();
+    cluster.getNodes().forEach(node -> setFault(Fault.SLOW_DISK, node, true));
+    runFor(Duration.ofSeconds(3));
+    load.eventsPerSecond = 0;
+    waitUntil("the load has ended", () -> load.getPendingCount() == 0);
+    cluster.getNodes().forEach(node -> setFault(Fault.SLOW_DISK, node, false));
+
+    // One of the nodes has no replica of this key, and so gets no further sample.
+    new Load("one-key", () -> Submission.of(ITEMS, "key", "event")).eventsPerSecond =
+        EVENTS_PER_SECOND;
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(listTerms()).isEqualTo(terms);
+  }
+
   @ParameterizedTest
   @EnumSource
   void faultOfAllNodesMovesNothing(Fault fault) {
