@@ -9,8 +9,10 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class HealthMonitor {
   /**
    * The time after the cluster is first ready in which elections may follow from the faults. A
-   * change of a partition's own assignment starts it again for that partition.
+   * change of a partition's own assignment, or a replica with a saturated log, starts it again for
+   * that partition.
    */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
 
@@ -31,6 +34,8 @@ final class HealthMonitor {
   private final SimulatedCluster cluster;
   private final Map<Integer, Leadership> settledLeaderships = new HashMap<>();
   private final Map<Integer, Long> electionPeriodEndsNanos = new HashMap<>();
+  private final Set<Integer> heldNodeIds = new HashSet<>();
+  private final Set<Integer> slowNodeIds = new HashSet<>();
   private Map<Integer, Leadership> leaderships = Map.of();
   private long lastUnsettledNanos;
   private Placement placement;
@@ -48,11 +53,14 @@ final class HealthMonitor {
       lastUnsettledNanos = nowNanos;
     }
     leaderships = current;
+    updateSlowNodes();
     Placement previous = placement;
     placement = cluster.findNewestPlacement();
     for (Placement.Partition partition : placement.partitions()) {
       int id = partition.id();
-      if (partition.isMoving() || !partition.equals(previous.findPartitionById(id))) {
+      if (partition.isMoving()
+          || !partition.equals(previous.findPartitionById(id))
+          || partition.replicas().stream().anyMatch(slowNodeIds::contains)) {
         electionPeriodEndsNanos.remove(id);
       }
       if (isReady) {
@@ -60,6 +68,21 @@ final class HealthMonitor {
       }
       if (nowNanos <= electionPeriodEndsNanos.getOrDefault(id, Long.MAX_VALUE)) {
         settledLeaderships.put(id, current.get(id));
+      }
+    }
+  }
+
+  /**
+   * Small segments on a slow disk can saturate one node's log without a fault, so that it hands its
+   * partitions over. A hold for any other cause explains no election.
+   */
+  private void updateSlowNodes() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!node.isReady() || !node.isHeldAsSlow()) {
+        heldNodeIds.remove(node.getId());
+        slowNodeIds.remove(node.getId());
+      } else if (heldNodeIds.add(node.getId()) && node.hasSlowSyncWithin(Duration.ofSeconds(1))) {
+        slowNodeIds.add(node.getId());
       }
     }
   }

@@ -9,8 +9,9 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -24,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_SEED_COUNT = 50;
   private static final int MAX_PRINTED_VIOLATIONS_PER_SEED = 3;
-  private static final int PROGRESS_INTERVAL_RUNS = 5_000;
+  private static final int PROGRESS_INTERVAL_RUNS = 500;
 
   /** Records print arrays by identity, which differs between two runs of one seed. */
   private static final Pattern ARRAY_IDENTITY = Pattern.compile("\\[B@\\p{XDigit}+");
@@ -69,9 +70,11 @@ public final class SimulateCommand implements Callable<Integer> {
     if (isTracing) {
       recordResult(Simulation.runSeed(firstSeed, line -> System.out.println(normalizeTrace(line))));
     } else {
-      LongStream.range(0, runCount)
+      // The seeds start in order, so an interrupted command has covered a range.
+      AtomicLong nextSeed = new AtomicLong(firstSeed);
+      IntStream.range(0, Runtime.getRuntime().availableProcessors())
           .parallel()
-          .forEach(offset -> recordResult(runUntraced(firstSeed + offset)));
+          .forEach(_ -> runSeeds(nextSeed));
     }
     printSummary((System.nanoTime() - startNanos) / 1e9);
     return violationCount == 0 ? 0 : 1;
@@ -80,6 +83,14 @@ public final class SimulateCommand implements Callable<Integer> {
   /** Returns {@code line} without what differs between two runs of one seed. */
   static String normalizeTrace(String line) {
     return ARRAY_IDENTITY.matcher(line).replaceAll("bytes");
+  }
+
+  private void runSeeds(AtomicLong nextSeed) {
+    for (long seed = nextSeed.getAndIncrement();
+        seed - firstSeed < runCount;
+        seed = nextSeed.getAndIncrement()) {
+      recordResult(runUntraced(seed));
+    }
   }
 
   private static RunResult runUntraced(long seed) {

@@ -74,8 +74,18 @@ final class FailuresHaveCause implements Checker {
                         && earlier.error().contains("refused call; the key does not continue"))
         || (run.getHistory().callAttempts.stream()
                 .anyMatch(
-                    attempt -> attempt.isRefused() && pause.error().contains(attempt.callId()))
+                    attempt -> attempt.isRefused() && isCallOfPausedCommand(run, attempt, pause))
             && mayHaveBeenRetried(run.getHistory(), pause));
+  }
+
+  /** The call that diverges need not be the refused one, but the same script has made both. */
+  private static boolean isCallOfPausedCommand(
+      CompletedRun run, History.CallAttempt attempt, History.Pause pause) {
+    return run.getHistory().callAttempts.stream()
+        .anyMatch(
+            named ->
+                pause.error().contains(named.callId())
+                    && named.getCommandId().equals(attempt.getCommandId()));
   }
 
   /**

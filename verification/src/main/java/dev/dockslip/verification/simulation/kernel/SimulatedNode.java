@@ -23,6 +23,7 @@ import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
@@ -67,6 +68,7 @@ public final class SimulatedNode {
   private long diskDelayNanos;
   private long diskStalledUntilNanos;
   private long extraSyncCount;
+  private @Nullable SyncTimer syncTimer;
   private SimulatedWorkerScheduler.Costs workerCosts = SimulatedWorkerScheduler.Costs.NONE;
   private long stateStoreStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
@@ -323,6 +325,13 @@ public final class SimulatedNode {
     return requireNonNull(node).getReplication().getRemainingHoldNanos() > 0;
   }
 
+  /**
+   * Returns whether a write to the log has taken 100 ms or more, and ended within {@code duration}.
+   */
+  public boolean hasSlowSyncWithin(Duration duration) {
+    return syncTimer != null && syncTimer.hasSlowSyncWithin(duration);
+  }
+
   /** Returns the metrics of the running process. */
   public EngineMetrics getMetrics() {
     return requireNonNull(node).getMetrics();
@@ -393,13 +402,14 @@ public final class SimulatedNode {
     Executor diskExecutor = process.createThreadPool(this::drawDiskLatencyNanos);
     WriteAheadLog log = openLog(process, diskExecutor, diskExecutor);
     simulator.incrementCounter("disk.opened_" + log.getCondition().name().toLowerCase(Locale.ROOT));
+    syncTimer = new SyncTimer(simulator);
     NodeEnvironment environment =
         new NodeEnvironment(
             process,
             network.attachProcess(process),
             () -> simulator.getEpochNanos() + clockOffsetNanos,
             simulator.getRandom().split(),
-            new SyncProgressLogStore(log, () -> extraSyncCount),
+            new SyncProgressLogStore(log, () -> extraSyncCount, syncTimer),
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             process.createThreadPool(this::drawStateStoreLatencyNanos),

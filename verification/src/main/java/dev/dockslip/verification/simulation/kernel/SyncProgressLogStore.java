@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds {@code extraSyncCount} to the completed fsyncs of {@code delegate}. The fsyncs of one write
- * run at one virtual time, so a slow write could not otherwise show progress.
+ * run at one virtual time, so a slow write could not otherwise show progress. Reports each sync to
+ * {@code syncTimer}.
  */
-record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount) implements LogStore {
+record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount, SyncTimer syncTimer)
+    implements LogStore {
   @Override
   public long getSyncCount() {
     return delegate.getSyncCount() + extraSyncCount.getAsLong();
@@ -27,7 +29,24 @@ record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount) impl
 
   @Override
   public void setListener(Listener listener) {
-    delegate.setListener(listener);
+    delegate.setListener(
+        new Listener() {
+          @Override
+          public void onDurable(long position) {
+            syncTimer.finishWrites(position);
+            listener.onDurable(position);
+          }
+
+          @Override
+          public void onCheckpointNeeded(int partition, long index) {
+            listener.onCheckpointNeeded(partition, index);
+          }
+
+          @Override
+          public void onFailure(Throwable cause) {
+            listener.onFailure(cause);
+          }
+        });
   }
 
   @Override
@@ -62,6 +81,9 @@ record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount) impl
 
   @Override
   public void flush() {
+    if (delegate.getWrittenPosition() > delegate.getDurablePosition()) {
+      syncTimer.startWrite(delegate.getWrittenPosition());
+    }
     delegate.flush();
   }
 
