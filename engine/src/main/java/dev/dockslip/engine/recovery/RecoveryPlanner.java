@@ -182,7 +182,9 @@ final class RecoveryPlanner {
     NodeCopy parentSource = origin == null ? null : sourcesByGroup.get(origin.parentId());
     if (origin == null
         || parentSource == null
-        || (origin.pending() && child.replicas().contains(parentSource.nodeId()))
+        // If a founder that still belongs to the child lacks it, its parent predates the split.
+        || (child.founders().contains(parentSource.nodeId())
+            && child.replicas().contains(parentSource.nodeId()))
         || (source != null && source.copy().lastChangeTime() != 0)
         // A voter of the child has all batches but the last, which its copy of the parent keeps.
         || listCopies(child).stream()

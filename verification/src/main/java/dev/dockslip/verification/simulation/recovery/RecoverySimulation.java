@@ -146,7 +146,7 @@ public final class RecoverySimulation {
   /** Runs the command, which a fault can refuse or interrupt at any step. */
   private void attemptRecovery() {
     try {
-      Response.RecoveryPlan plan = new SimulatedOperator(cluster).ignoreArchive().recover();
+      Response.RecoveryPlan plan = runRecoverCommand();
       simulator.trace("operator", plan::toString);
       simulator.incrementCounter(
           plan.applied() ? "recovery.applied_under_faults" : "recovery.refused_under_faults");
@@ -159,11 +159,24 @@ public final class RecoverySimulation {
     }
   }
 
-  /** Without faults, one run of the command must suffice. */
+  /** {@code RetainedEffectsExactlyOnce} reports a partition that starts without its keys. */
+  private Response.RecoveryPlan runRecoverCommand() {
+    return new SimulatedOperator(cluster).ignoreArchive().acceptEmptyPartitions().recover();
+  }
+
+  /**
+   * Without faults, one run of the command must suffice, unless a split starts during it and so
+   * changes the plan.
+   */
   private void completeRecovery() {
-    simulator.runFor(SETTLING_DURATION);
-    Response.RecoveryPlan plan = new SimulatedOperator(cluster).ignoreArchive().recover();
-    simulator.trace("operator", plan::toString);
+    Response.RecoveryPlan plan;
+    int partitionCount;
+    do {
+      simulator.runFor(SETTLING_DURATION);
+      partitionCount = cluster.findNewestPlacement().partitions().size();
+      plan = runRecoverCommand();
+      simulator.trace("operator", plan::toString);
+    } while (!plan.applied() && cluster.findNewestPlacement().partitions().size() > partitionCount);
     if (!plan.refusals().isEmpty() || (plan.refoundsControlGroup() && !plan.applied())) {
       throw new IllegalStateException("the recovery was not applied: " + plan);
     }
