@@ -14,3 +14,26 @@ Two later seeds were of other kinds:
   before the leader's check, and the simulator records only runs that it has not yet completed. So the pause was right. The checker is unchanged.
 
 Of the seeds 1,400,001 to 1,406,000 of `9e8e7b9a`, only 1402132 failed. Two calls reached their deadline early in a run with four clock jumps, as in the table's second row.
+
+## Seeds 2,000,001 to 2,003,000 of `8f080797`
+
+Eight failed, and none lost or repeated anything. A seed costs 1.0 s of CPU time, with a flat profile: no method of the simulator or the product has 1% of it.
+Each failure was traced, with prints of the timers' and the admission's decisions, and each fix was applied to that commit to repeat the seed.
+
+| seeds | checker | cause | outcome |
+| --- | --- | --- | --- |
+| 2001523, 2001725 | `TimersTimely` | The queue of input was 12 s long. An outbox repeats its batch every 0.5 s, and a timer waited for each queued copy of an input that its key had already run | Fixed: a lookup skips duplicates. Both seeds pass |
+| 2009 of `931b83a9` | `TimersTimely` | Two clients died 3 s apart. The timer shared a page with one that was due 2 s later, and so also waited for the second client | Fixed: released hints get a page of their own. Shown by a scripted test |
+| 2002852 | `Progress` | Three logs were slow together. One then stayed idle and kept its samples for 3 s, while its peers replaced theirs, so it handed its partition over | Fixed: a hold needs a recent sample. Shown by a scripted test |
+| 2000607, 2001175 | `Progress` | Segments of 4 KiB saturated one node's log, with syncs of 250 and 350 ms against its peers' 8 to 91 ms. The handover is the documented rule | The checker was wrong. It now allows that if the simulator has itself measured a sync of 100 ms. Both seeds pass |
+| 2001080 | `FailuresHaveCause` | A delayed retry ran another version after a refusal, as documented. The checker allowed that only if the refused call was the one that diverged | The checker was wrong. It now allows any call of that script. The seed passes |
+| 2000630 | `TimersTimely` | One batch took 7 s to admit. Its client reported the key as buffered until the answer, although that key's input had run 6 s earlier | Open, under K1. The report would need positions |
+| 2001233 | `TimersTimely` | A handover made a due timer part of the backlog, which gets a ninth of a log that ran under 10 handlers per second. It waited 11 s | Open, under K1. The backlog is a documented limit, and the checker was not loosened for it |
+
+Every late timer but that of seed 2009 had large payloads, entries of 256 bytes and fsyncs of up to 30 ms.
+
+**Wrong guesses.** That the timers of the first row waited for new messages, which would have needed an exemption in the checker. That all three `Progress` seeds had one cause:
+the exemption's own measurement refused 2002852, and so found the bug.
+
+A change of the elections' timing made two recovery runs fail. Seed 35 showed that the refusal to replace a parent's old copy was too wide: a founder that lacks the child
+proves that its parent predates the split. In seed 185 an automatic split started between the plan and its application, so the command rightly asked to be repeated.
