@@ -55,6 +55,30 @@ ran side by side. `7d377795` precedes the [deferred entries](deferred-entries.md
 | NDJSON | failed to pin its threads, 264, 281 | **223, 239, 235** |
 
 NDJSON is slower. In a profile, the [checksum of each event's JSON value](position-content.md) took about a tenth of the CPU time outside the JIT compiler.
-We suspect the slower warm-up of default inlining for the rest, and have not separated it.
+The rest is the [warm-up](#the-warm-up-explains-it).
 
 On `fleet`, `e70d416b` saturated at 256,648 (on a contended host), 351,507 and 353,060 events/s, against 128,685, 227,522 and 259,122 for the release.
+
+### The warm-up explains it
+
+On the idle machine, 15 to 23 s after the first event, `2113917b` took 146,597, 208,583 and 151,097 NDJSON events/s, against the release's 241,019, 250,681 and 299,919.
+The optimizing compiler took 22, 5 and 30 µs per event, against 1 at most. The workers and the HTTP threads were close to the release's.
+
+These are thousands of events/s in consecutive slices of 5 s, with the nodes on 8 cores of a busy machine, on 100,000 keys. Each row is one run.
+The build is `25f54b5d`, with the [cheaper checksum](position-content.md#cost) and the JVM's default inlining, or with `-XX:InlineSmallCode=1000`.
+
+| load | build | slices | the three nodes' compiler in the first 30 s, CPU seconds |
+| --- | --- | --- | --- |
+| NDJSON | `57d229ee` | 182, 206, 213, 236, 225, 213, 236 | 15 |
+| | `57d229ee` | 187, 217, 221, 231, 238, 234 | 15 |
+| | Default inlining, with a compilation log | 102, 143, 196, 226, 256, 256, 261, 269, 262 | 54 |
+| | `InlineSmallCode=1000` | 155, 211, 237, 264, 234, 271, 263 | 29 |
+| | `InlineSmallCode=1000` | 137, 181, 200, 194, 212, 238 | 31 |
+| `send` | `57d229ee` | 229, 471, 538, 594, 581, 538 | 18 |
+| | `57d229ee` | 261, 466, 568, 574, 548, 514 | 18 |
+| | `InlineSmallCode=1000` | 208, 372, 548, 651, 694, 629 | 35 |
+| | `InlineSmallCode=1000` | 182, 326, 464, 527, 610, 636 | 37 |
+
+After 25 s, no run is slower than the release. **Before that, most are.** The release paid for its faster warm-up with inlining limits, which cost `fleet` about 3 µs per event for good.
+
+We looked for single methods to exclude from inlining. A node compiles 3,300 methods, none of which has 2% of the compiler's nodes.

@@ -70,6 +70,9 @@ The totals are omitted, because checkpoints fell into some variants' slices only
 
 None is in the product. A saturated node batches by itself: the longer linger took a batch only from 3.7 to 4.4 events at best. Six slices each on a busy machine showed no gain of the prefetching either, with 13.97 and 13.95 µs.
 
+Four small changes together took the allocations of `experiments/leader-path` from 5,200 to 4,760 bytes per event: a reused buffer for emits, no empty map per row, fewer readers
+of the inline values, and a shorter stack probe. An event took 5,498 and 5,019 ns with them, and 5,524 and 4,958 without, so they were dropped too.
+
 **A wrong guess.** On the busy machine, the nodes' mean commit took 30 ms, and the window waited in the generator's sending threads. We suspected that they had
 limited the published rate too. On the idle machine they did not: the three used 2.0 cores, and five gained nothing. They now use 1.7, with a buffer per thread and
 overlapping draws of keys. That matters with more server cores: on 20, the send delay had a p99 of 513 ms before this change.
@@ -82,5 +85,5 @@ Twice the release's rate needs about 16 µs, and 2.5 times that of Kafka Streams
 | --- | --- | --- |
 | Each row is changed and checkpointed three times | Followers and two of three checkpoints take 16% of the CPU time, apart from the kernel's | Followers that install the leader's checkpoints. A failover then replays an interval on cold rows |
 | The profile is flat | Apart from LZ4 and the context switch, no method has 2% of the samples | No local change |
-| An event is copied and decoded through many small objects | 13 KB are allocated per event, 8.4 of them byte arrays. The largest site has 9% | Frames, entries and rows as slices of pooled buffers, through the transport, the log and the store |
+| An event is copied and decoded through many small objects | 13 KB are allocated per event, 8.4 of them byte arrays. The largest site has 9%, and removing small ones gained nothing | Perhaps frames, entries and rows as slices of pooled buffers, through the transport, the log and the store |
 | An event's own path takes 6.2 µs, against 0.8 in the loop | The rows of JSON, handler and record above. We think that it is cache misses; the machines have no hardware counters to confirm that | Handlers that change the encoded row, which is another API |
