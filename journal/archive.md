@@ -141,10 +141,29 @@ now follows a log of four times its size, instead of two.
 
 The p99 stayed above the goal in both runs. Start with a paired baseline on an idle machine.
 
-This version, paired on `fleet` ([figures](../docs/backup.md#cost)): the median CPU per event was 49.6 µs with the archive and 49.7 without. The p99 is
+This version, paired on `fleet` (figures below): the median CPU per event was 49.6 µs with the archive and 49.7 without. The p99 is
 open again. The cluster was at 92% of its cores, and the two bad runs with the archive delivered more than the offered rate, so they were draining a
 backlog from before the measurement. Suspects, none of them checked: the checkpoints that follow the preload (2.3 of the archive's 7.9 GiB), and
 the archive's fsyncs on the log's disk. Start with a rate that leaves slack, and the archive on another disk.
+
+`fleet` at 150,000 events/s at commit `3351174d`, with three nodes that share 8 cores of a 32-vCPU AMD EPYC machine, and the archive in a directory of the
+same machine. The runs alternated, and all were verified.
+
+```sh
+bin/bench --workload fleet --server-cores 0-7 --client-cores 8-15 --read-back-interval 50 \
+  --rate 150000 --duration 35 --server-setting archive.uri=DIRECTORY
+```
+
+| measure | without | with the archive |
+| --- | --- | --- |
+| CPU per event, µs | 55.2; 49.7; 49.1 | 46.1; 49.6; 49.7 |
+| Commit p99, ms | 30,769; 704; 193 | 13,795; 198; 12,124 |
+| Time that the vCPUs waited for their host, s | 417; 19; 0 | 46; 1; 2 |
+
+The CPU cost is below the variation between runs. That rate takes 92% of the cores, and **two of the three runs with the archive had a backlog of over 10 s**, one of them on a
+quiet host. Its cause is not known, and the cost with an S3 store is not measured.
+
+One of those archives had 4 million keys in 7.9 GiB. `cluster up --restore-from` restored it onto three nodes on the same 8 cores, and every partition served after 45 s.
 
 ## Journals in the archive
 

@@ -190,7 +190,7 @@ Now they refuse a duplicate in progress, and one is at-most-once. See [call outc
 | --- | --- | --- | --- |
 | An open invocation was dead-lettered after a deployment, with its call made | `VersionIsolationTest`, `RollingDeploymentTest` | All versions ran with the newest one's context class loader | Every callback sets its own ([isolation](application-isolation.md)) |
 | An application's Netty lost to the server's | `VersionIsolationTest` | The server's class loader was the parent | The parent has only the API's classes |
-| A generated project did not start with Spring Boot, and the error hid the cause | `ApplicationSourceTest`; Boot itself was run by hand | Shading dropped files with equal names, and only the outermost exception was printed | Libraries stay separate jars, and every cause is printed |
+| A generated project did not start with Spring Boot, and the error hid the cause | `ApplicationSourceTest`; Boot itself was run once, outside the tests | Shading dropped files with equal names, and only the outermost exception was printed | Libraries stay separate jars, and every cause is printed |
 | `cluster up --app DIRECTORY` was refused | `ClusterCommandsTest` | The command had its own check for a regular file | It uses the node's check |
 | An input that filled the heap or exited killed each leader in turn | `ContainmentTest`, `QuarantineTest` | Nothing could stop a run, and nothing recorded that it had started | [Containment](containment.md) |
 | A paused node ran out of memory two minutes later | `ThreadedWorkerSchedulerTest`, `SchedulerStressTest` | A replacement worker retained its slow run, and so the rows of an ended term | It drops the run, and a term's end drops the rows |

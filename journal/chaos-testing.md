@@ -37,7 +37,7 @@ OpenAPI document.
 | How to test "not applied" | Abandon some requests after a failure | A client that always retries never finds out |
 | How to test deduplication without a lost answer | Repeat old requests, also with other bodies and keys that must never be applied | Waiting for a kill to hit the few milliseconds between commit and answer |
 
-Bugs were put into the product by hand, one to three per short run, to see the checks fail end to end:
+Bugs were put into the product on purpose, one to three per short run, to see the checks fail end to end:
 
 | injected bug | reported by |
 | --- | --- |

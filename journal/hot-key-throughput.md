@@ -56,7 +56,7 @@ other work on the same physical core. A saturation rate of 186,000 therefore sti
 | Admission and record | 0.3 | A guess: 2 KB of copies, mostly to cold memory |
 | **Sum** | **2.2**, or 1.25 without the decoding | |
 
-The leader alone took about 4.4 µs before this round, and the changes below leave 85% of that, or 55% with the copying. Among
+The leader alone took about 4.4 µs before this work, and the changes below leave 85% of that, or 55% with the copying. Among
 the engine's code, Jackson costs about a third more than in a loop of its own.
 
 ### Each change by itself

@@ -75,7 +75,7 @@ rule that every replica applies alike, until they exceed 2 KiB.
 ## Each design alone
 
 `experiments/storage-designs` has the patches. These are three alternating saturation runs of 45 s, before
-bundles, on eight cores of an EPYC (family 25). The last row is from another sandbox of that kind.
+bundles, on eight cores of an EPYC (family 25). The last row is from another machine of that kind.
 
 | design | thousand events/s | CPU, µs | peer bytes | disk bytes |
 | --- | --- | --- | --- | --- |

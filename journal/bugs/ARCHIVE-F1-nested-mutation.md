@@ -1,6 +1,6 @@
 # ARCHIVE-F1, ARCHIVE-F5: a constructor changed nested state, and a LIFO queue lost its order
 
-**Found by** the independent reviewer of the previous round's unlanded work. A record's constructor subtracted 5 from an account within it. The
+**Found by** an independent review of the unlanded work. A record's constructor subtracted 5 from an account within it. The
 handler had 95, the write's check made it 90, and the next event read 85. `Collections.asLifoQueue` came back as a FIFO queue.
 
 **Cause.** The check that runs a record's constructor again compared only its containers, one level deep. No rule knew that wrapper.

@@ -1,6 +1,6 @@
 # ARCHIVE-F4: failing calls beyond their budget blocked healthy ones
 
-**Found by** the independent review of the previous round's unlanded work. After 400 calls of 50 KB that got status 500, a
+**Found by** the independent review of the unlanded work. After 400 calls of 50 KB that got status 500, a
 healthy call was not sent in 90 s.
 
 **Cause.** Once the budget of failing calls was full, further ones stayed in the window and filled it.

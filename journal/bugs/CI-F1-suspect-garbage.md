@@ -1,6 +1,6 @@
 # CI-F1: an innocent suspect was quarantined for another run's garbage
 
-**Found by** the lead developer, when `ContainmentTest.slowKeysRunOnceAndInOrderBesideKeysThatFillTheHeap` failed once. A directed variant of it failed in 3 of 8 runs.
+**Found** when `ContainmentTest.slowKeysRunOnceAndInOrderBesideKeysThatFillTheHeap` failed once. A directed variant of it failed in 3 of 8 runs.
 
 **Cause.** After the heap is exhausted, the suspects run again one at a time. An innocent one that started directly after the guilty one found the reserve freed and the heap full of garbage, and was quarantined with "heap is exhausted".
 

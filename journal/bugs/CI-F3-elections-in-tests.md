@@ -1,6 +1,6 @@
 # CI-F3: two tests failed once on a starved machine
 
-**Found by** the lead developer, in a full run at a load average of 130 on 32 cores.
+**Found** in a full run at a load average of 130 on 32 cores.
 
 **`RefoundedClusterTest`** got the outcome `unknown` for a refused HTTP `fetch`. That answer needs an attempt that a change of leader
 left unanswered. A fetch changes nothing, so it is now always `not_applied`. `QueriesTest.unansweredFetchHasNoEffect` fails without

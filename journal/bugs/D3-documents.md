@@ -1,11 +1,11 @@
-# D3: documents that disagreed, or were weaker than the brief
+# D3: documents that disagreed, or were weaker than the requirements
 
 **Found.** By the independent reader who listed the promises. Each line was decided by reading the code. Only the linked bugs have tests.
 
 | id | subject | result |
 | --- | --- | --- |
 | WEAKER-1 | Exactly-once emits need a stored cursor | Impossible otherwise: a consumer that crashes between its effect and its acknowledgement looks like one that crashed before the effect |
-| WEAKER-2 | Timers wait for their key | The [example is fixed](WEAKER-2-check-in-behind-call.md). In general, the brief's one invocation per key at a time excludes it |
+| WEAKER-2 | Timers wait for their key | The [example is fixed](WEAKER-2-check-in-behind-call.md). In general, the required one invocation per key at a time excludes it |
 | WEAKER-3 | Overload was exempt from the 5 s | [Fixed](K1-timers-behind-input.md), and the exemption removed |
 | WEAKER-4 | Timers need a majority of right clocks | Impossible otherwise: two equally wrong clocks look like one wrong clock |
 | WEAKER-5 | A call can repeat or stay unsent | Impossible otherwise: no sender can recall a delayed request, knows a lost history, or can tell a lost request from a lost response |
