@@ -48,12 +48,12 @@ final class FailedInputScan {
   }
 
   private void requestPage(Range range, byte[] pageToken) {
-    Request.ListFailedInputs request = createRequest(range, pageToken);
+    Request.ListStoredOutcomes request = createRequest(range, pageToken);
     if (request != null) {
       new PartitionCall<>(
               router,
               request,
-              Response.FailedInputs.class,
+              Response.StoredOutcomes.class,
               page -> {
                 followSplits(range, pageToken);
                 handlePage(range, page);
@@ -73,12 +73,12 @@ final class FailedInputScan {
   }
 
   /** Returns null if the scan has ended. */
-  private Request.@Nullable ListFailedInputs createRequest(Range range, byte[] pageToken) {
+  private Request.@Nullable ListStoredOutcomes createRequest(Range range, byte[] pageToken) {
     if (result.isDone()) {
       return null;
     }
     try {
-      return new Request.ListFailedInputs(
+      return new Request.ListStoredOutcomes(
           range.partition(),
           range.producer(),
           range.firstPosition(),
@@ -92,7 +92,7 @@ final class FailedInputScan {
     }
   }
 
-  private void handlePage(Range range, Response.FailedInputs page) {
+  private void handlePage(Range range, Response.StoredOutcomes page) {
     if (result.isDone()) {
       return;
     }

@@ -163,8 +163,8 @@ public final class DeadLetters {
   }
 
   /** Selects the inputs of {@code request} from one page of the letters. */
-  public static Response.FailedInputs listFailedInputs(
-      Request.ListFailedInputs request, Session session, PurgePage page) {
+  public static Response.StoredOutcomes listFailedInputs(
+      Request.ListStoredOutcomes request, Session session, PurgePage page) {
     String producerId = ProducerRow.createId(request.producer(), session);
     PurgePage.Slice slice = page.readRows(Table.DEAD_LETTER, request.pageToken());
     List<InputResult> results = new ArrayList<>();
@@ -178,7 +178,7 @@ public final class DeadLetters {
         results.add(new InputResult(event.position(), InputResult.Status.FAILED, error));
       }
     }
-    return new Response.FailedInputs(
+    return new Response.StoredOutcomes(
         results, slice.nextPosition() == null ? new byte[0] : slice.nextPosition());
   }
 

@@ -35,8 +35,8 @@ public final class InputResultRows {
   }
 
   /** Selects the replied, failed and waiting inputs of {@code request} from one page. */
-  public static Response.FailedInputs listReplies(
-      Request.ListFailedInputs request, Session session, LeaderContext context) {
+  public static Response.StoredOutcomes listReplies(
+      Request.ListStoredOutcomes request, Session session, LeaderContext context) {
     byte[] prefix = startKey(ProducerRow.createId(request.producer(), session)).toByteArray();
     PurgePage.Slice slice =
         new PurgePage(context)
@@ -49,7 +49,7 @@ public final class InputResultRows {
     for (PurgePage.Row row : slice.rows()) {
       long position = new ByteReader(row.key(), prefix.length, Long.BYTES).readLong();
       if (position > request.lastPosition()) {
-        return new Response.FailedInputs(results, new byte[0]);
+        return new Response.StoredOutcomes(results, new byte[0]);
       }
       InputResult result =
           omitLongReply(decodeResult(position, row.value()), request.maxReplyBytes());
@@ -58,7 +58,7 @@ public final class InputResultRows {
       }
     }
     byte[] nextPageToken = slice.nextPosition();
-    return new Response.FailedInputs(
+    return new Response.StoredOutcomes(
         results,
         nextPageToken == null || new ByteReader(nextPageToken).readLong() > request.lastPosition()
             ? new byte[0]

@@ -19,7 +19,7 @@ public final class ReadResponses {
           Response.MapEntries.class,
           Response.MapNames.class,
           Response.Failures.class,
-          Response.FailedInputs.class,
+          Response.StoredOutcomes.class,
           Response.OpenCalls.class,
           Response.ScannedKeys.class,
           Response.Emits.class,

@@ -139,7 +139,7 @@ final class RequestRouter {
         case Request.EraseKey erase -> context.respondAfterCommit(caller, erasures.eraseKey(erase));
         case Request.ListFailures list ->
             answerListing(caller, list, () -> queries.listFailures(list));
-        case Request.ListFailedInputs list ->
+        case Request.ListStoredOutcomes list ->
             answerListing(
                 caller,
                 list,

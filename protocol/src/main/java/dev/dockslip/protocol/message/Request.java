@@ -517,14 +517,14 @@ public sealed interface Request extends Message {
 
   /**
    * Lists the inputs of a named producer that are dead letters, from {@code firstPosition} to
-   * {@code lastPosition}. Answered by {@link Response.FailedInputs}.
+   * {@code lastPosition}. Answered by {@link Response.StoredOutcomes}.
    *
    * @param listsReplies whether to list the stored outcomes instead: replies, failures, and the
    *     inputs that still wait. Their first page is small, and may be empty
    * @param maxReplyBytes an input with a longer reply is listed as {@code PROCESSED}, without it
    * @param pageToken empty, or the previous page's {@code nextPageToken}
    */
-  record ListFailedInputs(
+  record ListStoredOutcomes(
       int partition,
       String producer,
       long firstPosition,

@@ -181,7 +181,7 @@ final class RequestFormats {
                       reader.readBytes())),
           new MessageFormat<>(
               61,
-              Request.ListFailedInputs.class,
+              Request.ListStoredOutcomes.class,
               (request, writer) ->
                   writer
                       .writeVarint(request.partition())
@@ -192,7 +192,7 @@ final class RequestFormats {
                       .writeVarint(request.maxReplyBytes())
                       .writeBytes(request.pageToken()),
               reader ->
-                  new Request.ListFailedInputs(
+                  new Request.ListStoredOutcomes(
                       reader.readVarintAsInt(),
                       reader.readString(),
                       reader.readVarint(),

@@ -267,8 +267,10 @@ public sealed interface Response extends Message {
   /** A page of paused keys or dead letters. {@code nextPageToken} is empty on the last one. */
   record Failures(List<FailedInvocation> failures, byte[] nextPageToken) implements Response {}
 
-  /** A page of failed inputs, in no order. {@code nextPageToken} is empty on the last page. */
-  record FailedInputs(List<InputResult> results, byte[] nextPageToken) implements Response {}
+  /**
+   * A page of failures and replies, in no order. {@code nextPageToken} is empty on the last page.
+   */
+  record StoredOutcomes(List<InputResult> results, byte[] nextPageToken) implements Response {}
 
   /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
   record FailedInvocation(String keyType, String key, long invocationId, String error) {}

@@ -168,13 +168,13 @@ final class ResponseFormats {
                       reader.readList(ResponseFormats::readFailure), reader.readBytes())),
           new MessageFormat<>(
               151,
-              Response.FailedInputs.class,
+              Response.StoredOutcomes.class,
               (response, writer) ->
                   writer
                       .writeList(response.results(), ResponseFormats::writeResult)
                       .writeBytes(response.nextPageToken()),
               reader ->
-                  new Response.FailedInputs(
+                  new Response.StoredOutcomes(
                       reader.readList(ResponseFormats::readResult), reader.readBytes())),
           new MessageFormat<>(
               138,

@@ -36,7 +36,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.RegisterClient.class, Role.PRODUCE),
           entry(Request.ReportInputs.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
-          entry(Request.ListFailedInputs.class, Role.PRODUCE),
+          entry(Request.ListStoredOutcomes.class, Role.PRODUCE),
           entry(Request.SubmitEvent.class, Role.PRODUCE),
           entry(Request.WatchPreviews.class, Role.CONSUME),
           entry(Request.ReadKey.class, Role.CONSUME),

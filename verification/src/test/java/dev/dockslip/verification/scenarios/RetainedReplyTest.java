@@ -58,7 +58,7 @@ class RetainedReplyTest extends SimulatedScenario {
   @ExpectedFailure(
       bugs = "REPLIES-F4",
       type = CompletionException.class,
-      message = "ListFailedInputs.*did not succeed.*unsent responses")
+      message = "ListStoredOutcomes.*did not succeed.*unsent responses")
   void concurrentReadsComplete() {
     storeLargeReplies();
     var reads = sources.stream().map(this::readReplies).toList();
