@@ -3,8 +3,8 @@
 One entry per design decision, with the options tried and their numbers. [`bugs/`](bugs) has each bug by id, and [`unlanded/`](unlanded) designs that are not in the product.
 [Thresholds of the runtime's heuristics](heuristics.md) has the internal rules that the manual leaves out.
 
-Language models wrote the code, the tests and this journal. Where an entry names a tester, a reviewer or a developer, that is a model, and *independent* means that it
-had not written the code under test.
+Language models wrote the code, the tests and this journal. An *independent* audit or review is that of a model which had not written the code
+under test.
 
 ## Consensus and the log
 

@@ -1,6 +1,6 @@
 # Audit of calls and commands
 
-A tester who had not written [abandoned calls](abandoned-calls.md), [call outcomes](call-outcomes.md) or the
+A model that had not written [abandoned calls](abandoned-calls.md), [call outcomes](call-outcomes.md) or the
 [precondition](bugs/K14-delayed-commands.md) read their code, and ran a scripted application and a scripted service against three node processes.
 
 ## Finds

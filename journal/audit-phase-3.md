@@ -95,7 +95,7 @@ The checker found a receipt that was dropped on purpose (seed 406). The Kafka ch
 | `poison`, seed 3102, 5,000 events/s | `fc9cc94f` and `ccd1799f` | **Did not finish** its sixth step, for the slow inbox. The first run's history had no other violation |
 | The same | deferred entries, with the fixed budget | passed all steps; 2.0 million acknowledged inputs |
 
-The tester did not run the other scenarios.
+The audit did not run the other scenarios.
 
 ## Changed tests
 
@@ -110,4 +110,4 @@ The tester did not run the other scenarios.
 | The simulator reports a run that was abandoned after it had returned | Accepted: the checker still requires that it lasted for the timeout |
 | `HttpApiTest` sends a batch again after 429 | Accepted: the manual says to, and the assertions are unchanged. A needless 429 no longer failed it, so the repetition has since been removed |
 | `SplitTest` declares its manual consumer's partitions | As strict |
-| `poison` awaits a paused key's count before its outcomes | The tester's change, which another model reviewed: the same checks in another order |
+| `poison` awaits a paused key's count before its outcomes | The audit's change, which another model reviewed: the same checks in another order |

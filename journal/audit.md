@@ -2,7 +2,7 @@
 
 ## The independent check of format 4
 
-The tester wrote none of the product code. [The short scenarios](ci-verdicts.md) have their own entry.
+The auditing model wrote none of the product code. [The short scenarios](ci-verdicts.md) have their own entry.
 
 ### Method
 

@@ -266,7 +266,7 @@ Suspected: a run has returned, and times out while its result waits in the mailb
 
 ## Review of changes to the tests
 
-The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy`, and those of the rows from `FailuresHaveCause` to `LimitTest`, are the reviewer's own.
+The reviewing model wrote none of the changes. The corrections of `HealthMonitor`, of a fault's duration and of `TcpProxy`, and those of the rows from `FailuresHaveCause` to `LimitTest`, are the review's own.
 
 | change | verdict |
 | --- | --- |
@@ -294,7 +294,7 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | `RowCacheTest` drops its rows with a checkpoint that is not kept | As strict for today's behaviour. The old assertion described the replacement of a full cache, which is gone. `CleanRowCacheTest` checks the limit, the order of eviction and the remaining values |
 | The test of staggered compactions is removed | Its subject is gone, and `compactionMergesCheckpoints` still bounds the files. The rate limit that replaced the staggering has no test; only benchmarks would show its loss |
 | Half of `RowCacheModel`'s values are empty | As strict. It compares with the same model, and now reaches the read-ahead of index rows |
-| `ResendDetectorTest` and `OverdueTimersTest` expect a storm to wait 8 s after a short resend, instead of 7 and 5 s | As strict for today's behaviour, which is documented. The values are still exact, the drain's duration now has a bound, and `timer-storm` keeps its limits. `newLeadersKeepTheDeadline` fails both if a new leader extends the deadline and if it forgets the resend. No case covered a resend that interrupts a drain; the added one is the reviewer's own. Preloading in key order has no test; only `timer-storm` would show its loss |
+| `ResendDetectorTest` and `OverdueTimersTest` expect a storm to wait 8 s after a short resend, instead of 7 and 5 s | As strict for today's behaviour, which is documented. The values are still exact, the drain's duration now has a bound, and `timer-storm` keeps its limits. `newLeadersKeepTheDeadline` fails both if a new leader extends the deadline and if it forgets the resend. No case covered a resend that interrupts a drain; the added one is the review's own. Preloading in key order has no test; only `timer-storm` would show its loss |
 | `LeaderTest`'s host moves to `LeaderFixture`, and its case of serial journal reads to `JournalScanTest` | As strict. The assertions and the limit of 21 reads are unchanged, and the case uses an empty index of recent records, so it still depends on the skip pointers |
 | `FailuresHaveCause` accepts a quarantine after lost leaders, a version conflict after a timeout, and a stopped call | **Too lax** in the first two. Any such quarantine passed, and one timeout excused every later conflict of its key. A quarantine now needs three earlier runs, or none for an undecodable event, and the timeout must be of the same invocation. A stop needs its operator's command |
 | `BackpressureTest` fills the quota with many inboxes instead of one | The scenario is right, because one inbox now has its own limit, which `KeyIsolationTest` covers. **Too lax:** no test checked any longer that the refusal names the quota. That assertion is back |
@@ -317,12 +317,12 @@ The reviewer wrote none of the changes. The corrections of `HealthMonitor`, of a
 | `FrameCodecTest` and `PeerProtocolTest` expect version 2; `MessageGenerator` creates valid placements | As strict. The bytes are still exact, and versions on both sides of the range are refused |
 | `TransactionWriterTest` uses `CursorTopicSetup`; four tests build real jars; `NameResolutionTest` is renamed | As strict or stricter. Every assertion remains, and the jars now hold their classes |
 | `bin/test` skips tests whose programs are missing | As strict in CI, which passes `--no-skip`. A local run names the missing programs |
-| `FailuresHaveCause` accepts a stopped call after any stop on its key | **Too lax.** Stopping the wrong call of a key would have passed. The stop must now name that call's id. This correction and the next two are the reviewer's own |
+| `FailuresHaveCause` accepts a stopped call after any stop on its key | **Too lax.** Stopping the wrong call of a key would have passed. The stop must now name that call's id. This correction and the next two are the review's own |
 | `FailuresHaveCause` learns of handler timeouts from the operator's listings | **Wrong.** In seed 50546 at `867b8062`, a queued retry resumed the key as soon as it had paused, so no listing showed the timeout. The retry used the current version, as documented, and its conflict had no known cause. The scheduler now records each timeout, and a pause for a timeout needs one too, which is stricter |
 | `CallResultsStable` accepts late results of bounded calls | As strict for committed ones: a result must reach `onCallResult` after a timeout, and only then. **Too lax** for a dead letter, where any listed call excused the result. The letter must now list the result's id |
 | `ContainmentTest` restarts the nodes after `RETAIN_IN_JDK_LOOP` | As strict for each case, and it adds that the quarantine survives a kill of all nodes. The failure under load was two overlapping faults. It does show a real limit, which `docs/applications.md` states and no test bounds: a node that loses its leadership before the quarantine commits can cost a second node |
 | The smallest simulated entry is 2 KiB instead of 256 bytes | **Too lax.** It removed the workload in which `TimersTimely` had failed, and a small memory budget fails in the same way. One cause was a real fault of `WorkShares`. Restore the draw once the open failures are fixed |
-| `HttpFaultTest` fills the backlog with two inboxes instead of one | The reviewer's own. The old case failed because one inbox now refuses first. Every assertion remains, and the key's own refusal is added |
+| `HttpFaultTest` fills the backlog with two inboxes instead of one | The review's own. The old case failed because one inbox now refuses first. Every assertion remains, and the key's own refusal is added |
 | `poison` accepts `ACCEPTED` behind a paused key | As strict for the documented behaviour. The key's count must still be exactly 800,000 |
 | `poison` halves its backlog quota, and waits while the loop's inbox grows | The loop must still pause, and the limits on other keys are unchanged. **Weaker** in time: the former 90 s no longer bound the pause |
 | The heap's allowance grows by 32 bytes per input | **Too lax**, and not corrected. It adds 360 MiB at 12 million inputs, while runs of 1.4 to 12.4 million on 200,000 keys grew by 174 to 243 MiB. Only `retained_leader_count` and the short runs find smaller leaks |

@@ -21,7 +21,7 @@ thousands of lost inputs.
 
 ## Runs
 
-The machine has 32 cores, and eight other developers built and tested on it. No core was exclusive, so "two cores" was often less than one.
+The machine has 32 cores, and up to eight other builds and test runs shared it. No core was exclusive, so "two cores" was often less than one.
 
 | commit | cores | load average | time | result |
 | --- | --- | --- | --- | --- |
@@ -53,7 +53,7 @@ Neither five passes in a row nor a pass on two cores has been shown.
 
 ## A node that never led again
 
-CI failed at `8f080797`, which had passed on the developers' machine. After a cut, node 1 of the short `operator` scenario led nothing for 105 s,
+CI failed at `8f080797`, which had passed on the development machine. After a cut, node 1 of the short `operator` scenario led nothing for 105 s,
 while the live latency was 1 to 3 s.
 
 | guess | test | result |
@@ -72,7 +72,7 @@ only when 25 ms per fsync left a latency of 70 ms.
 
 The throttle had two gaps: it left the operators running, and it started only at 2 s of pending inputs, while a follower lags from 0.5 s.
 It now pauses them, and starts with the first outcome that takes 0.5 s. Throttling always after 15 s would be simpler, but would hide handovers that fail on an idle
-machine. A short run also waits through a slow node's holds, as long as they count down. The tester reviewed both: a short run no longer finds
+machine. A short run also waits through a slow node's holds, as long as they count down. The audit reviewed both: a short run no longer finds
 a node that is wrongly held, or handovers that starve under saturation. `SlowNodeTest` and the full runs still do.
 
 ## Headers that outlived their budget

@@ -46,7 +46,7 @@ it waits. `TimerBurstTest` has that case, with 20 lagging clients.
 - **Any 3 s of refusals is a stall.** With 20 clients, a full request queue refused some for longer, and only 23,648 of 36,000 firings were timely and
   complete. Only a quota's refusals count now.
 - **Registering with the first producer's session is early enough.** A client that died right after the opening was unknown. It now registers before it opens.
-- **An inbox item's stored watermark is good enough for a firing ahead of it.** An independent tester found 496 of 497 firings of a busy key incomplete on
+- **An inbox item's stored watermark is good enough for a firing ahead of it.** An independent audit found 496 of 497 firings of a busy key incomplete on
   a healthy cluster: the next input always came before the clients' next answers. Such a key now waits for those answers unless a client lags, and the
   firing reads the submit times in its inbox (`HealthyWatermarkTest`).
 - **The watermark can use strict lower bounds.** Then an input just after the due time may always be from just before it. It now shares the submit

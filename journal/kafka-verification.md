@@ -23,7 +23,7 @@ The token is up to a second behind the position. The source therefore submits th
 cluster [compares them](position-content.md). Its position updates form a chain, because a flush reports a conflict
 only once, and a later update would have stored a token that hides it.
 
-**The last record was not enough.** A tester restored a broker and put an identical record, with its timestamp, at the source's last
+**The last record was not enough.** An audit restored a broker and put an identical record, with its timestamp, at the source's last
 offset: 49 new records were skipped. And if Kafka had deleted that record, nothing was left to compare. These options were reasoned, and the last was built:
 
 | option | verdict |
@@ -36,7 +36,7 @@ offset: 49 new records were skipped. And if Kafka had deleted that record, nothi
 
 Kafka's consumer and admin client repeat a commit on a new connection, so one that waits during a restore would reach the restored group and
 hide the rollback. `CommittedDigests` therefore commits only on the connection on which it has read the group.
-The first build had no digest before the first record, so the tester found that a source with `start = latest` was still unprotected. An empty
+The first build had no digest before the first record, so the audit found that a source with `start = latest` was still unprotected. An empty
 digest is now committed before the first token is stored, and its absence stops the source.
 The price is a permission for the group, and a source that waits while the group has no coordinator.
 

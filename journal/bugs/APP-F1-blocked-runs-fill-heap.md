@@ -1,6 +1,6 @@
 # APP-F1: blocked runs fill the heap
 
-Found by the independent application tester. 3,000 events that each held 5 MB during a wait of 3 s ended two or three nodes with
+Found by the independent application audit. 3,000 events that each held 5 MB during a wait of 3 s ended two or three nodes with
 `OutOfMemoryError`, also after each restart.
 
 **Cause.** Up to 1,024 runs started whatever the heap held. The guard began a run's window at its first

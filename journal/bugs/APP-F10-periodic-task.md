@@ -1,6 +1,6 @@
 # APP-F10: an exhausted heap ends periodic tasks
 
-Found by the independent application tester. One input that filled the heap on a virtual thread ended a periodic task that allocates nothing.
+Found by the independent application audit. One input that filled the heap on a virtual thread ended a periodic task that allocates nothing.
 
 **Cause.** On an exhausted heap, every poll of an unguarded thread threw.
 

@@ -1,6 +1,6 @@
 # APP-F11: the rewriter makes valid classes invalid
 
-Found by the independent application tester. Clojure did not load: `ClassFormatError: Invalid index 1 in LocalVariableTable`.
+Found by the independent application audit. Clojure did not load: `ClassFormatError: Invalid index 1 in LocalVariableTable`.
 
 **Cause.** The class file library computes `max_locals` anew from the instructions, while the copied tables can name more slots.
 

@@ -1,6 +1,6 @@
 # APP-F12: Class-Path libraries are loaded but not hashed
 
-Found by the independent application tester. Two releases of a directory that differed in a library had one version, and open invocations paused.
+Found by the independent application audit. Two releases of a directory that differed in a library had one version, and open invocations paused.
 
 **Cause.** `ApplicationJars` read only the manifest of a single jar, while the class loader follows all.
 

@@ -1,6 +1,6 @@
 # APP-F13: clean restarts of a single node quarantine long runs
 
-Found by the independent application tester. Three SIGTERMs during runs of 25 s paused all keys with "3 leaders were lost".
+Found by the independent application audit. Three SIGTERMs during runs of 25 s paused all keys with "3 leaders were lost".
 
 **Cause.** Only a transfer's last entry took back the count of unfinished runs, and a leader without a successor writes none.
 

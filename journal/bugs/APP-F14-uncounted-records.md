@@ -1,6 +1,6 @@
 # APP-F14: records that commit after their leader has stepped down are not counted
 
-Found by the independent application tester. After two nodes were paused for 3 s, the metrics had 37 of 60 dead letters.
+Found by the independent application audit. After two nodes were paused for 3 s, the metrics had 37 of 60 dead letters.
 
 **Cause.** The counters ran in the commit callbacks of a term, which end with it.
 

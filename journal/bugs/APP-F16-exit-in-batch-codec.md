@@ -1,6 +1,6 @@
 # APP-F16: a codec's caught exit is not quarantined in a large batch
 
-Found by the independent application tester. 47 to 50 of 200 such events committed with the codec's incomplete value.
+Found by the independent application audit. 47 to 50 of 200 such events committed with the codec's incomplete value.
 
 **Cause.** The thread that decodes ahead never asked for its violations. Neither did header suppliers and classifiers.
 

@@ -1,6 +1,6 @@
 # APP-F17: a replaced library is loaded into the old version
 
-Found by the independent application tester. A library that was renamed over the running one sent its requests under the old version.
+Found by the independent application audit. A library that was renamed over the running one sent its requests under the old version.
 
 **Cause.** The loader opened each jar by its path, at its first class, and again for each resource.
 

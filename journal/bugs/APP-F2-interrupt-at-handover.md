@@ -1,6 +1,6 @@
 # APP-F2: a change of leader interrupts healthy runs
 
-Found by the independent application tester. After a rolling restart or a failover, new keys on another node paused with
+Found by the independent application audit. After a rolling restart or a failover, new keys on another node paused with
 `ClosedChannelException` or `NoClassDefFoundError`.
 
 **Cause.** The end of a term abandoned its runs, and the watchdog interrupted them at once. An interrupt closes a

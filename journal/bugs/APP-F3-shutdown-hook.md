@@ -1,6 +1,6 @@
 # APP-F3: an application's shutdown hook runs while its node serves
 
-Found by the independent application tester. With a hook that closes pools, as Spring Boot's does, a rolling restart paused keys and
+Found by the independent application audit. With a hook that closes pools, as Spring Boot's does, a rolling restart paused keys and
 made at-most-once calls unknown.
 
 **Cause.** The node drained in a shutdown hook, and the JVM starts all hooks at once.

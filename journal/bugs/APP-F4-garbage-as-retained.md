@@ -1,6 +1,6 @@
 # APP-F4: garbage counts as retained
 
-Found by the independent application tester. A run that built and dropped a list of 13 MiB 200 times was quarantined.
+Found by the independent application audit. A run that built and dropped a list of 13 MiB 200 times was quarantined.
 
 **Cause.** The estimate was the old generation's size after any collection. Each young collection promoted the list
 in progress, and the limit came before G1 collected the old generation.

@@ -1,6 +1,6 @@
 # APP-F5: a burst of computing handlers times out
 
-Found by the independent application tester. 15 events per core, of 3 s of CPU time each, all paused with the timeout of 30 s.
+Found by the independent application audit. 15 events per core, of 3 s of CPU time each, all paused with the timeout of 30 s.
 
 **Cause.** A run gives up its slot after 50 ms of CPU time, so all ran at once, and the timeout measured elapsed time.
 

@@ -1,6 +1,6 @@
 # APP-F6: the stop of a ForkJoinPool thread halts the node
 
-Found by the independent application tester. One input whose task filled the heap on a work-stealing pool ended two of three nodes.
+Found by the independent application audit. One input whose task filled the heap on a work-stealing pool ended two of three nodes.
 
 **Cause.** The handler of uncaught errors recognized an application's thread by its context class loader, and a
 `ForkJoinPool` gives its threads the system's.

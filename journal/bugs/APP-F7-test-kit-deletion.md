@@ -1,6 +1,6 @@
 # APP-F7: the test kit ignores an invocation that deletes its key
 
-Found by the independent application tester. The crash checks passed a handler that paid an amount from a field and then deleted its key.
+Found by the independent application audit. The crash checks passed a handler that paid an amount from a field and then deleted its key.
 
 **Cause.** A key's journal omits the record that deletes it, and the kit added back only its emits.
 

@@ -1,6 +1,6 @@
 # APP-F8: the test kit misses static fields, batches and the clock in seconds
 
-Found by the independent application tester. Both checks passed three handlers that fail on a cluster.
+Found by the independent application audit. Both checks passed three handlers that fail on a cluster.
 
 | cause | fix |
 | --- | --- |

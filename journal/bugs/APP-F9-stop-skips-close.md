@@ -1,6 +1,6 @@
 # APP-F9: a stop prevents close()
 
-Found by the independent application tester. One quarantined input lost its pooled connection, and all later keys paused.
+Found by the independent application audit. One quarantined input lost its pooled connection, and all later keys paused.
 
 **Cause.** A stop that was requested during JDK code was thrown at the next poll, the entry of `close()`. Any stop
 could strike inside any cleanup in the same way.

@@ -1,6 +1,6 @@
 # ARCHIVE-F2: `abort()` in native code stopped a majority
 
-**Found.** By the reviewer of the unlanded work. One event whose handler reached `abort()` stopped two of three nodes.
+**Found.** By the review of the unlanded work. One event whose handler reached `abort()` stopped two of three nodes.
 Failed C assertions, uncaught C++ exceptions and glibc's heap checks all end there.
 
 **Cause.** A native crash is attributed through HotSpot's crash report, and HotSpot writes none for SIGABRT.

@@ -1,6 +1,6 @@
 # ARCHIVE-F3: retained direct buffers stopped nodes
 
-**Found.** By the reviewer of the unlanded work. Beside large HTTP events, a handler that retained direct buffers stopped a
+**Found.** By the review of the unlanded work. Beside large HTTP events, a handler that retained direct buffers stopped a
 node in two of three runs.
 
 **Cause.** The guard watched only the heap. The handler used up the JVM's direct memory, and a network thread got the

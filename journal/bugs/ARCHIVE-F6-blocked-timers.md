@@ -1,6 +1,6 @@
 # ARCHIVE-F6: timers that were blocked in format 1 were missing from the lag
 
-**Found.** By the reviewer of the unlanded work, by reading. The changelog had admitted it.
+**Found.** By the review of the unlanded work, by reading. The changelog had admitted it.
 
 **Cause.** A key gets its `BLOCKED_TIMER` row when its blocked due time changes. Format 1 had no such table, so a key that
 stayed paused across the upgrade was neither in the timer lag nor in `key list-blocked-timers`.

@@ -1,6 +1,6 @@
 # ARCHIVE-F8: a late replica reported as healthy at intervals
 
-**Found.** By the reviewer of the unlanded work, by reading. A test in virtual time confirmed it for a replica that applies
+**Found.** By the review of the unlanded work, by reading. A test in virtual time confirmed it for a replica that applies
 every entry 2 s late.
 
 **Cause.** `CommitQueue` timed one target index at a time, and restarted at zero when that was reached. For ten ticks, the

@@ -1,6 +1,6 @@
 # AUDIT-F5: a shutdown made answered at-most-once calls unknown
 
-**Found by** the independent tester who checked a record of requests against the promises. A leader got SIGTERM while 1,000 calls
+**Found by** the independent audit that checked a record of requests against the promises. A leader got SIGTERM while 1,000 calls
 were answered with 900 KB each, on peer links of 60 MB/s. Over 200 at-most-once calls ended unknown, and others were repeated.
 
 **Cause.** The server exited after the longest timeout plus 3 s, although responses still waited for memory or for their commit.

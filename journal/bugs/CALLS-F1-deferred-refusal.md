@@ -1,7 +1,7 @@
 # CALLS-F1, LEADS-F5: a refusal became final too early, or never
 
-Found by the independent calls tester. After a short loss of quorum, a handler saw the refusal of a hold that
-was placed. The tester of the open leads found that 10% of 503 responses kept 20 of 20 refusals open for 20
+Found by the independent calls audit. After a short loss of quorum, a handler saw the refusal of a hold that
+was placed. The audit of the open leads found that 10% of 503 responses kept 20 of 20 refusals open for 20
 minutes.
 
 **Cause.** The wait for an inherited call started with the new term, although the earlier attempt was still in

@@ -1,6 +1,6 @@
 # CALLS-F11: long errors made the list of paused keys fail
 
-Found by the independent calls tester. 500 errors of 100,000 characters made one page of 50 MB.
+Found by the independent calls audit. 500 errors of 100,000 characters made one page of 50 MB.
 
 **Cause.** A call's last error was stored whole, and a page was bounded only by its count.
 

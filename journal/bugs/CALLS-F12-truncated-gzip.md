@@ -1,6 +1,6 @@
 # CALLS-F12: a truncated gzip body was journaled
 
-Found by the independent calls tester. A close-delimited body that ended in its second member's header gave
+Found by the independent calls audit. A close-delimited body that ended in its second member's header gave
 the handler the first member only.
 
 **Cause.** `GZIPInputStream` ignores an incomplete header after a member.

@@ -1,6 +1,6 @@
 # CALLS-F2, HISTORY-F2: a call result let a timer overtake the input that cancels it
 
-**Found by** the independent testers of calls and of histories, separately.
+**Found by** the independent audits of calls and of histories, separately.
 
 **Symptom.** 50 of 50 timers fired although their pings had reached the leader 600 ms before the due time.
 

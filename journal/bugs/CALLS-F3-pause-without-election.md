@@ -1,6 +1,6 @@
 # CALLS-F3, HISTORY-F3: a pause that the leader survived had no grace period
 
-**Found by** the independent testers of calls and of histories, separately. The two siblings came from reading the code.
+**Found by** the independent audits of calls and of histories, separately. The two siblings came from reading the code.
 
 **Symptom.** After a pause of 4 s without an election, 100 of 100 timers fired before pings that waited in the leader's socket.
 

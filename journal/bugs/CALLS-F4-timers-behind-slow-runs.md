@@ -1,6 +1,6 @@
 # CALLS-F4: timers waited behind the slow runs of other keys
 
-**Found by** the independent tester of calls.
+**Found by** the independent audit of calls.
 
 **Symptom.** Behind 500 runs of 40 ms, timers of idle keys of the same type ran 10 s late.
 

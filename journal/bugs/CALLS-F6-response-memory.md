@@ -1,6 +1,6 @@
 # CALLS-F6: large responses filled the heap
 
-Found by the independent calls tester. 24,000 calls with responses of 1 MB stopped two of three nodes.
+Found by the independent calls audit. 24,000 calls with responses of 1 MB stopped two of three nodes.
 
 **Cause.** An attempt released its slot when its response arrived, and nothing bounded the responses that
 waited for a commit.

@@ -1,6 +1,6 @@
 # CALLS-F7, K16: calls that timed out delayed the others
 
-Found by the independent calls tester, and in [failing calls](../failing-calls.md). A fourth attempt waited for
+Found by the independent calls audit, and in [failing calls](../failing-calls.md). A fourth attempt waited for
 over 60 s behind 100 hanging calls, and 1,200 such calls delayed healthy ones by 21 s.
 
 **Cause.** Retries that hold a slot for a whole timeout shared queues and limits with quick ones. The first

@@ -1,6 +1,6 @@
 # CALLS-F8: a round trip of 40 ms halved a rate limit
 
-Found by the independent calls tester: 87 to 99 requests per second instead of 178.
+Found by the independent calls audit: 87 to 99 requests per second instead of 178.
 
 **Cause.** A node had one demand in transit, and the issuer's bucket holds 20 ms of tokens.
 

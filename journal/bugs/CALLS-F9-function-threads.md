@@ -1,6 +1,6 @@
 # CALLS-F9, CALLS-F10: service functions on virtual threads
 
-Found by the independent calls tester. The growth of other keys' state made the outcomes of successful
+Found by the independent calls audit. The growth of other keys' state made the outcomes of successful
 functions unknown. While one function per core computed, 50 at-most-once calls became unknown without being
 sent.
 

@@ -2,7 +2,7 @@
 
 [Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
-**Found by** the developers, with `bin/chaos overload --seed 42001`. No fault was injected. The live producer was 20 s behind when the controller
+**Found** during development, with `bin/chaos overload --seed 42001`. No fault was injected. The live producer was 20 s behind when the controller
 gave a slow node's partition to another. The run had 1,061 violations of `TIMER_ORDER` and 498 of `TIMER_DEADLINE`. Its six printed examples all
 lie within 4 s after that handover, and the three late timers among them were 5.0 to 5.2 s late. One run of `3f50a6f` with that seed passed.
 
@@ -22,7 +22,7 @@ also one that was submitted after its timer's due time. Timers that have already
 **Attempt, not merged.** A planned handover spilled up to 512 KiB of its queue, and stored the announcement times and the hashes of the other queued keys in its last header.
 The successor then backdated only those inputs. Spilling everything had failed first: cold code stored under 5,000 of 9,000 inputs in 100 ms, and a transfer waits 200 ms.
 
-An independent tester found no late cancellation in 12 handovers with it. But timers that were cancelled in time now fired, which is worse:
+An independent audit found no late cancellation in 12 handovers with it. But timers that were cancelled in time now fired, which is worse:
 
 | case, with SIGTERM of the leader | rounds with such a timer | without the attempt |
 | --- | --- | --- |

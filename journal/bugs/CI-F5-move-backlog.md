@@ -24,8 +24,8 @@ that would change a failing fault test, and hide the regression.
 **Test.** `MoveCatchUpTest`. Two cases fail without the fix, and two show what must still wait. With the first half of the fix, `rebalance` passed 4 of 4 runs on
 two cores and 9 of 9 on 2.5 cores each. The longest move in the logs that we read took 10 s.
 
-An independent tester slowed a receiver's application of entries. A rebuild and a drain had not ended after 101 and 70 s; with the fix they took 22 and 4 s (one run each).
-That tester also found [CATCHUP-F1](CATCHUP-F1-unsynced-journal.md) and [F2](CATCHUP-F2-slow-journal-sync.md) in the snapshots that young clusters now use.
+An independent audit slowed a receiver's application of entries. A rebuild and a drain had not ended after 101 and 70 s; with the fix they took 22 and 4 s (one run each).
+That audit also found [CATCHUP-F1](CATCHUP-F1-unsynced-journal.md) and [F2](CATCHUP-F2-slow-journal-sync.md) in the snapshots that young clusters now use.
 
 **Later runs.** `ScenarioTest` passed with its schedule unchanged. So did one more run without the fix, which shows that the failure is rare on 32 idle cores.
 

@@ -1,6 +1,6 @@
 # CI-F6: overload that checkpoints cause lowers the throughput further
 
-**Found by** the developers, while tracing [CI-F5](CI-F5-move-backlog.md). With other work on the machine, 6 of the 16 short scenarios did not
+**Found** during development, while tracing [CI-F5](CI-F5-move-backlog.md). With other work on the machine, 6 of the 16 short scenarios did not
 finish their load within 90 s. With two scenarios per two cores, `3f50a6f` passed 4 of 4 at about 600 events/s, and this version failed 4 of 4, one of them at about 150 events/s.
 
 **Cause.** The scenarios have 64 KiB of `limits.dirty-state`, so a node writes a checkpoint per ten events, and a run takes about four cores. Once its producer is behind, the
@@ -11,7 +11,7 @@ looks slow too. Each input is then written, read and deleted again, and the chec
 
 1. Handlers did not count as slow while their partition had waited longer for checkpoints than for them. The inboxes stayed nearly empty, and the rate rose to about
    400 events/s, but the five runs whose results we read still failed. For large results, a spill is also what keeps timers on time.
-2. `324c9a78` therefore exempted results that average 2 KiB. With results of 1,500 bytes and a slow state disk, an independent tester's timers behind a queued input were then
+2. `324c9a78` therefore exempted results that average 2 KiB. With results of 1,500 bytes and a slow state disk, an independent audit's timers behind a queued input were then
    9.6 to 16.4 s late instead of 3.6 to 6.8 s on one node, and 4.6 to 6.0 s instead of 2.6 to 3.4 s on three (SPILL-F2). A late timer is worse than a low throughput. The scenarios' results have about 500 bytes, but a threshold taken from that would only fit the test.
 
 **Wrong turn.** We then halved the number of scenarios that `ScenarioTest` runs at a time, since it must assert no speed. An independent check disagreed: the previous

@@ -1,6 +1,6 @@
 # CI-F7: a handler that filled the heap stopped its node, without a log line (open, apart from that line)
 
-**Found by** the developers. In one short `poison` scenario on two busy cores, a node exited with status 70 while it probably ran the
+**Found** during development. In one short `poison` scenario on two busy cores, a node exited with status 70 while it probably ran the
 handler that retains arrays of 64 KiB. It left no evidence, so we infer that the defect below was the cause.
 
 **Cause.** When the guard's thread gets too little CPU time, only `HeapReserve` stops such a handler. A freed reserve counted as exhaustion only
@@ -29,5 +29,5 @@ On three nodes with two busy cores and the guard's thread at idle priority, we s
 memory, and none of three runs paused the key for its memory: two had not paused it after 45 s, and one counted three lost leaders.
 With it, four of four paused it within 17 s. The exit itself did not recur in 12 runs without it, six of them with arrays of 64 KiB.
 
-**Why it was undone.** An oversized array frees the reserve too. An independent tester kept 332 of 512 MiB live, and sent one input that requested 1,000 MiB. With the attempt, 57 correct
+**Why it was undone.** An oversized array frees the reserve too. An independent audit kept 332 of 512 MiB live, and sent one input that requested 1,000 MiB. With the attempt, 57 correct
 keys paused, 54 of them with an unknown call outcome (SPILL-F1). Without it, only the faulty key did. That is worse than the exit of one node, whose partitions fail over.

@@ -1,6 +1,6 @@
 # CLIENT-F10: a paused key hid other keys' replies
 
-**Found.** By the independent client tester. Processed inputs ended as `ACCEPTED` at their timeout.
+**Found.** By the independent client audit. Processed inputs ended as `ACCEPTED` at their timeout.
 
 **Cause.** Only the oldest 2,048 accepted inputs were ever queried.
 

@@ -1,6 +1,6 @@
 # CLIENT-F12: waiting repeats exhausted the heap
 
-**Found.** By the independent client tester. Two of three nodes stopped.
+**Found.** By the independent client audit. Two of three nodes stopped.
 
 **Cause.** Each waiting repeat got a copy of a large reply in one step.
 

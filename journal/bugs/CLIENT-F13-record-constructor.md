@@ -1,6 +1,6 @@
 # CLIENT-F13: a record was written that its constructor could not read
 
-**Found by** the independent client tester. A record that calls `EnumSet.copyOf` on an empty set committed,
+**Found by** the independent client audit. A record that calls `EnumSet.copyOf` on an empty set committed,
 and every read failed.
 
 **Cause.** The check at the write passed the constructor the original components. Decoding passes other

@@ -1,6 +1,6 @@
 # CLIENT-F14: producers with waiting inputs filled the heap
 
-**Found.** By the independent client tester, with one producer per event for a paused key.
+**Found.** By the independent client audit, with one producer per event for a paused key.
 
 **Cause.** `waitingProducers` was outside every budget.
 

@@ -1,6 +1,6 @@
 # CLIENT-F15: a null argument stopped unrelated requests
 
-**Found.** By the independent client tester. After a node's restart, consumers stopped for good.
+**Found.** By the independent client audit. After a node's restart, consumers stopped for good.
 
 **Cause.** Encoding threw on the event loop at each route reset, so later requests were not resent.
 

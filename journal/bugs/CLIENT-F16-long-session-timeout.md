@@ -1,6 +1,6 @@
 # CLIENT-F16: consumers did not rebalance for minutes after an election
 
-**Found.** By the independent client tester. With a `sessionTimeout` of 5 minutes, two instances fenced each
+**Found.** By the independent client audit. With a `sessionTimeout` of 5 minutes, two instances fenced each
 other, and then partitions had no consumer.
 
 **Cause.** A new leader called its member list incomplete for half of the session timeout, although instances

@@ -1,6 +1,6 @@
 # CLIENT-F17: numbers and dates in events decoded to other values
 
-**Found by** the independent client tester. 1700000000 was in 1970 as a `Date`, 30 February was 2 March, and
+**Found by** the independent client audit. 1700000000 was in 1970 as a `Date`, 30 February was 2 March, and
 200 was -56 as a byte.
 
 **Cause.** Jackson's defaults for these types.

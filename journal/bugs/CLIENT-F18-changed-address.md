@@ -1,6 +1,6 @@
 # CLIENT-F18, CLUSTER-F8: a client kept an obsolete placement
 
-**Found.** By the independent client and cluster testers. After a change of address or a restore, a running
+**Found.** By the independent client and cluster audits. After a change of address or a restore, a running
 client never reached some partitions.
 
 **Cause.** The client adopted only a higher placement version. Each node applies its own member settings to

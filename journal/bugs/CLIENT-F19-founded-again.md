@@ -1,6 +1,6 @@
 # CLIENT-F19: a client found no leader in a cluster that was founded again
 
-**Found.** By the independent client tester. All nodes were connected, and "no leader is known".
+**Found.** By the independent client audit. All nodes were connected, and "no leader is known".
 `RefoundedClusterTest` once timed out at its first request to the new cluster, which this
 explains if the old leader knew no successor yet, and the new term was lower. That
 run left no trace to confirm it.

@@ -1,6 +1,6 @@
 # CLIENT-F20: a refused position was accepted when resubmitted
 
-**Found.** By the independent client tester. The event was `ACCEPTED`, and never applied.
+**Found.** By the independent client audit. The event was `ACCEPTED`, and never applied.
 
 **Cause.** The resume position passes refused inputs, and the client answered every position up to it as
 accepted.
@@ -11,7 +11,7 @@ accepted.
 
 **Attempts and cost.** Holding the settled position below a refusal was rejected, because `flush` would hang.
 
-**The first fix was incomplete.** A rerun of the tester's case showed the bug again. The client used the new opening only if its
+**The first fix was incomplete.** A rerun of the audit's case showed the bug again. The client used the new opening only if its
 placement had format 3, and a new cluster has format 2 for its first moments, as does one whose upgrade waits for a dead member.
 The test had waited for the format, and so hid this. At format 2, the opening now asks the nodes which format they support
 (`refusedPositionIsNotAcceptedBeforeTheFormatIsRaised`). That costs a round trip, or 2 s if a node is unreachable. While a node of

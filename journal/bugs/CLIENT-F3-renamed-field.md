@@ -1,6 +1,6 @@
 # CLIENT-F3: renaming a field behind an annotated getter reset it
 
-**Found by** the independent client tester. `{"balance":50000}` became `{"balance":1,"balanceCents":1}`.
+**Found by** the independent client audit. `{"balance":50000}` became `{"balance":1,"balanceCents":1}`.
 
 **Cause.** Reading state ignored every property that has only a getter.
 

@@ -1,6 +1,6 @@
 # CLIENT-F4: a sealed value in a list or generic record lost its class
 
-**Found by** the independent client tester. A reply of `List.of(approved, rejected)` had two equal elements.
+**Found by** the independent client audit. A reply of `List.of(approved, rejected)` had two equal elements.
 
 **Cause.** Jackson writes no type id where `Object` is declared. HTTP requests had the same defect.
 

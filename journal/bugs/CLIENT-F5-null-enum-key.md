@@ -1,6 +1,6 @@
 # CLIENT-F5: a null enum key committed state that has no JSON
 
-**Found by** the independent client tester. The state was shown as Base64, and a changed class could not read
+**Found by** the independent client audit. The state was shown as Base64, and a changed class could not read
 it.
 
 **Cause.** The proof for enum keys covered null.

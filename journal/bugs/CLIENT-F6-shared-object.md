@@ -1,6 +1,6 @@
 # CLIENT-F6, K11: views, wrappers and shared objects changed silently
 
-**Found by** the independent client tester; K11 was known. An unmodifiable view of another field, and a shared
+**Found by** the independent client audit; K11 was known. An unmodifiable view of another field, and a shared
 `AtomicInteger`, came back as separate objects.
 
 **Cause.** The JDK's private collection classes and its classes with internal fields counted as immutable.

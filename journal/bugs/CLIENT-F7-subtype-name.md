@@ -1,6 +1,6 @@
 # CLIENT-F7: a new subtype with the same simple name took over stored values
 
-**Found by** the independent client tester. A stored `Pickup.Completed` was read as `Delivery.Completed`.
+**Found by** the independent client audit. A stored `Pickup.Completed` was read as `Delivery.Completed`.
 
 **Cause.** Jackson resolves a repeated simple name to the last class.
 

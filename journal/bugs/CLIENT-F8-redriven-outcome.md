@@ -1,6 +1,6 @@
 # CLIENT-F8, HTTP-F3: a redriven event stayed `FAILED`
 
-**Found.** By the independent client and HTTP testers. A repeat said "consumed without effect" after the
+**Found.** By the independent client and HTTP audits. A repeat said "consumed without effect" after the
 redrive had applied the event, so its sender could apply it again under a new idempotency key.
 
 **Cause.** A redriven invocation reported no outcome.

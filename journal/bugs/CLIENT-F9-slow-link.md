@@ -1,6 +1,6 @@
 # CLIENT-F9: a consumer on a slow connection received nothing
 
-**Found.** By the independent client tester. At 1 Mbit/s, the client reconnected every 3 s, and repeated the
+**Found.** By the independent client audit. At 1 Mbit/s, the client reconnected every 3 s, and repeated the
 same fetch.
 
 **Cause.** Only a complete frame ended the silence of a link. A slow upload had the same effect, since pings

@@ -1,6 +1,6 @@
 # CLOCK-F1: a further fix of K10 made timers fire early, and was undone
 
-**Found.** By the independent reviewer of that fix, on real processes. All three clocks were 60 s slow, one node stopped, and two clocks
+**Found.** By the independent review of that fix, on real processes. All three clocks were 60 s slow, one node stopped, and two clocks
 were repaired. 20 of 20 timers of 50 s then fired early, the first after 4 s.
 
 **Cause.** To outvote a clock that jumps while a replica is down ([K10](K10-wrong-clock-and-replica-down.md)), a pong carried the peer's

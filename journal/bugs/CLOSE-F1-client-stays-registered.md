@@ -1,6 +1,6 @@
 # CLOSE-F1: a closed client stayed registered
 
-**Found.** By the independent tester. A node logged 30 of 40 closed clients as silent. Each made timers wait 3 s, and firings
+**Found.** By the independent audit. A node logged 30 of 40 closed clients as silent. Each made timers wait 3 s, and firings
 incomplete for a minute.
 
 **Cause.** `DockslipClient.close` queued the task that unregisters, and started Netty's shutdown at once. A loop that is shutting

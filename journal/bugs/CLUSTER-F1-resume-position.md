@@ -1,6 +1,6 @@
 # CLUSTER-F1, LEADS-F1: the resume position covered lost events
 
-**Found.** By the independent testers of the cluster tools and of earlier leads. After a restore, resent
+**Found.** By the independent audits of the cluster tools and of earlier leads. After a restore, resent
 events were skipped as duplicates.
 
 **Cause.** A settled position is a claim about all partitions, and no recovery voided it. An instance from

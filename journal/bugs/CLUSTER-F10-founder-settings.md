@@ -1,6 +1,6 @@
 # CLUSTER-F10: founders with different settings both led
 
-Found by the independent cluster tester. With `cluster.replicas = 1` in one of three files, four partitions
+Found by the independent cluster audit. With `cluster.replicas = 1` in one of three files, four partitions
 had two leaders, and a crash lost acknowledged events.
 
 **Cause.** Each founder derived placement version 1 from its own file, and peers compared only versions.

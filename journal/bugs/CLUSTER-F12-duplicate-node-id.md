@@ -1,6 +1,6 @@
 # CLUSTER-F12: two processes kept one node id
 
-Found by the independent cluster tester. After a node had moved, its old process started again. Both ran, and
+Found by the independent cluster audit. After a node had moved, its old process started again. Both ran, and
 one crash then stopped 7 of 12 partitions.
 
 **Cause.** The placement recorded a former address only for a dead member.

@@ -1,6 +1,6 @@
 # CLUSTER-F13: replicas were never rebuilt, and `node remove` never returned
 
-Found by the independent cluster tester. The planner chose a node without disk space, or the drain of a dead
+Found by the independent cluster audit. The planner chose a node without disk space, or the drain of a dead
 node started although too few nodes remained.
 
 **Cause.** Only replication peers knew of a disk shortage, and the count of remaining nodes was skipped for a

@@ -1,6 +1,6 @@
 # CLUSTER-F6: `status` hid an under-replicated moving partition
 
-Found by the independent cluster tester. The runbook's disk replacement, which waits for an empty list,
+Found by the independent cluster audit. The runbook's disk replacement, which waits for an empty list,
 stopped a partition for good.
 
 **Cause.** The count of voters in sync included the one that the move removes.

@@ -1,6 +1,6 @@
 # CLUSTER-F7: a restarted node was ready before it had caught up
 
-Found by the independent cluster tester. It was ready while it lacked 89 to 97% of the missed entries, so the
+Found by the independent cluster audit. It was ready while it lacked 89 to 97% of the missed entries, so the
 next restart stopped all commits. `status` showed it in sync.
 
 **Cause.** Readiness used the follower's own commit index, which ends with its log. The leader counted a

@@ -1,6 +1,6 @@
 # CODEC-F2: a moved field was dropped if its getter was omitted
 
-**Found by** the independent codec tester.
+**Found by** the independent codec audit.
 With `@JsonInclude(NON_NULL)`, a field that had moved behind a getter was gone after the next write.
 
 **Cause.** The check of MIXED-F14 took a getter whose result is omitted, or that throws, for a property that is never written.

@@ -1,6 +1,6 @@
 # CODEC-F4: a shared EnumSet came back as two sets
 
-**Found by** the independent codec tester.
+**Found by** the independent codec audit.
 An unmodifiable wrapper of another field's `EnumSet` stopped following it.
 
 **Cause.** A wrapper's container is found in its serialized form, where an `EnumSet` is only a proxy. The new test also showed that an

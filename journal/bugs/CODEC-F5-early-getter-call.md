@@ -1,6 +1,6 @@
 # CODEC-F5: reading state called getters of an incomplete object
 
-**Found by** the independent codec tester.
+**Found by** the independent codec audit.
 A getter cached its result before its `@JsonBackReference` was set, so the handler got `dock` for `yard/dock`.
 
 **Cause.** The check of CLIENT-F3, which `3f50a6f` lacks, called the getters of the object that it returned.

@@ -1,6 +1,6 @@
 # CODEC-F6: valid events became dead letters
 
-**Found by** the independent codec tester.
+**Found by** the independent codec audit.
 Three events that `3f50a6f` reads were refused: a type id with an equal field of its name, a time that
 is adjusted to the previous day near a month's end, and `T24:00:00Z` for a `Date`.
 

@@ -1,6 +1,6 @@
 # CONNECT-F1: an approach during a slow hold booked no dock
 
-**Found by** the independent connector tester. With the payment service down for 70 s, 0 of 20 shipments got a dock. The fix of
+**Found by** the independent connector audit. With the payment service down for 70 s, 0 of 20 shipments got a dock. The fix of
 [LEADS-F5](WEAKER-2-check-in-behind-call.md) caused that.
 
 **Cause.** Events no longer wait for a slow hold, and `bookDock` took the missing contract for a missing tender.

@@ -1,6 +1,6 @@
 # CONNECT-F2: a superseded first run moved its successor's offsets
 
-**Found by** the independent connector tester. The first process of a `start = latest` source was paused while it opened its
+**Found by** the independent connector audit. The first process of a `start = latest` source was paused while it opened its
 producers. It resumed after a successor had run, and 485 of 1,100 records were never applied.
 
 **Cause.** The only check of the claim also stored the topic's fingerprint, so a first run skipped it. The stale process opened

@@ -1,6 +1,6 @@
 # CONNECT-F3, in the client: a lossless restore lowered a first position to 0
 
-**Found.** By the independent tester of the connectors. It was a regression from the fix of CLUSTER-F1: a
+**Found.** By the independent audit of the connectors. It was a regression from the fix of CLUSTER-F1: a
 source with `start = latest` then read its whole topic.
 
 **Cause.** `advancePosition` waited only for the name's partition, and a recovered partition that had not been

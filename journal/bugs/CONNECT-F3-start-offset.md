@@ -1,6 +1,6 @@
 # CONNECT-F3, in the source: a restore rewound it past its start
 
-**Found by** the independent connector tester. After a lossless restore, a `start = latest` source applied 900 older records. The
+**Found by** the independent connector audit. After a lossless restore, a `start = latest` source applied 900 older records. The
 fix of CLUSTER-F1 caused that. [The client has its own part](CONNECT-F3-first-position.md).
 
 **Cause.** The source used its resume position as its start offset too. A recovered partition without a position lowers that to 0.

@@ -1,6 +1,6 @@
 # CONNECT-F4: a busy sink kept fencing its successor
 
-**Found by** the independent connector tester. A second process with a round-trip time of 80 ms to Kafka never started, and the two
+**Found by** the independent connector audit. A second process with a round-trip time of 80 ms to Kafka never started, and the two
 aborted each other's transactions for as long as the load lasted.
 
 **Cause.** A fenced instance learned of a successor only from its first commit, and initialized again before that.

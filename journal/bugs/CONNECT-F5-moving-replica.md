@@ -1,6 +1,6 @@
 # CONNECT-F5: a sink could not start during a reassignment
 
-**Found by** the independent connector tester. Each start exited with "has 2 replicas, fewer than the 3 of topic".
+**Found by** the independent connector audit. Each start exited with "has 2 replicas, fewer than the 3 of topic".
 
 **Cause.** During a move, Kafka lists both the old and the new replica.
 

@@ -1,6 +1,6 @@
 # CORE-F2: a restore got no new recovery id
 
-- **Found by** the independent core tester. After an earlier restore with a fast clock, 20 of 20 new calls were sent at once, under the ids of lost calls.
+- **Found by** the independent core audit. After an earlier restore with a fast clock, 20 of 20 new calls were sent at once, under the ids of lost calls.
 - **Cause:** the term was the only trace of a restore, and the restored nodes adopted an intact node's higher term.
 - **Fix:** the hard state keeps the id that the command chose. While it is set, a candidate whose log already has the recovery id of its term is refused, and the chosen id is advanced in steps of 97 days. The first version added one, which gave two restores the same id, inside the range of the previous recovery. The mark ends at a vote request for a first election, or at a leader's append. Polling all voters before answering was rejected: an old copy can list a voter that no longer exists.
 - **Test:** `RestoreTest.restoreGetsARecoveryIdAboveThatOfAnEarlierOneWithAFastClock`.

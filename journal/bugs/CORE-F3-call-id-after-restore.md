@@ -1,6 +1,6 @@
 # CORE-F3: a restore reused a call id for another request
 
-- **Found by** the independent core tester. A dead letter was redriven, its copy was restored, and the second redrive sent another request under the first one's call id.
+- **Found by** the independent core audit. A dead letter was redriven, its copy was restored, and the second redrive sent another request under the first one's call id.
 - **Cause:** a recovery skips invocation ids, but a dead letter or open invocation in the copy already has one. The ids of its further calls derived from that alone.
 - **Fix:** the id of a new call also hashes its service and request. An equal request keeps its id, so the service deduplicates it; another gets a new one. Journaled calls store their ids, so nothing open changes. `replay` recognizes a record with the earlier ids by its first asynchronous call.
 - **Wrong guess:** that no id is ever derived twice. A journaled request can contain the id of an asynchronous call, which each run derives again, also on another release. So the new ids start at format 3, and an invocation keeps the form of its first journaled call.

@@ -1,6 +1,6 @@
 # DELTA-F1: a restore deleted an intact manifest mirror
 
-- **Found by** the independent tester of recent changes. A stopped node had 7 damaged bytes in its manifest. It repaired itself, but a trusted copy of its directory set the whole store aside and exited.
+- **Found by** the independent audit of recent changes. A stopped node had 7 damaged bytes in its manifest. It repaired itself, but a trusted copy of its directory set the whole store aside and exited.
 - **Cause:** `StoreDirectory.deleteCorruptionMarker` deleted the [mirror](CORE-F1-corrupt-partition.md) of every copied or trusted directory, because it can be from another time than the other files.
 - **Fix:** each of the two ways to get such a mirror has its own check.
   - A backup without a mirror, copied over a directory, leaves that of the discarded history. A node now writes `server/manifest-mirror` into its log once its store has a mirror. A copy whose log lacks that loses its mirror, as before.
@@ -9,7 +9,7 @@
 - **Tests:** `StoreRepairTest.restoredCopyWithADamagedManifestKeepsItsRows` and the four tests after it, `DiskRecoveryTest.trustedCopiesRepairTheirManifests`, and `DockslipServerTest.trustDeletesAMirrorThatItsLogHasNotRecorded`.
 - **Cost:** one log record per directory. A copy's manifest is read and mirrored once or twice more.
 - **Limits:** a copy's manifest that was truncated exactly after a record equals an earlier intact one, and is not repaired. `3f50a6f` has no mirror at all.
-- **Verdict:** an independent tester confirmed the fix, also with stale and foreign mirrors, and constructed one regression, REDRIVE-F3. If a copy's manifest ends in a partial record, and its mirror is newer, the repair adds records whose table files were not copied, and the store is lost. None of 24 real copies under load had a newer mirror, so the fix stays. Both remainders need a check of the mirror's records against the files, which was not attempted. `StoreRepairTest` has an expected failure for each.
+- **Verdict:** an independent audit confirmed the fix, also with stale and foreign mirrors, and constructed one regression, REDRIVE-F3. If a copy's manifest ends in a partial record, and its mirror is newer, the repair adds records whose table files were not copied, and the store is lost. None of 24 real copies under load had a newer mirror, so the fix stays. Both remainders need a check of the mirror's records against the files, which was not attempted. `StoreRepairTest` has an expected failure for each.
 
 ## The remainders, and REDRIVE-F3
 

@@ -1,6 +1,6 @@
 # Closing the state store waits for compactions
 
-**Found by** an independent tester, by reading the code, without a reproduction on a real node.
+**Found by** an independent audit, by reading the code, without a reproduction on a real node.
 
 **Cause.** `close` waits for all operations, including a manual compaction and a checkpoint that waits for compaction.
 

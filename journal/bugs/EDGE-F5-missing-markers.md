@@ -1,6 +1,6 @@
 # EDGE-F5: a restart of a single Kafka broker makes a sink duplicate or lose emits
 
-**Found by** the independent client tester, with one Kafka 4.4.0 broker that is its own controller.
+**Found by** the independent client audit, with one Kafka 4.4.0 broker that is its own controller.
 
 | connector's settings | fault | result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # ELECT-F2: a leader that had lost its log let a newer copy be overwritten
 
-- **Found by** the independent tester of elections. After a recovery, a node lost its log, kept its state store, rejoined, and later led. A newer copy
+- **Found by** the independent audit of elections. After a recovery, a node lost its log, kept its state store, rejoined, and later led. A newer copy
   then joined, and 40 of 40 of its events were gone.
 - **Cause:** the [recovery points](MIRROR-F2-newer-copy-after-recovery.md) are in the log's metadata. The new log started at a checkpoint that already had
   the recovery id, so `RecoveryPointGuard` never queried them again.

@@ -1,6 +1,6 @@
 # FINAL-F2: discarded responses of blocked runs failed other downloads
 
-**Found.** By the independent final tester. On a heap of 1 GiB, 17 handlers each downloaded and discarded 20 MiB, and blocked for
+**Found.** By the independent final audit. On a heap of 1 GiB, 17 handlers each downloaded and discarded 20 MiB, and blocked for
 25 s. Another key type's download was refused and repeated for as long. The fix of
 [OVERLOAD-F6](OVERLOAD-F6-http-client-responses.md) had caused it.
 

@@ -1,6 +1,6 @@
 # HISTORY-F4: one large entry caused endless elections on slow links
 
-**Found by** the independent history tester: on links of 50 Mbit/s, an entry of 3.9 MB did not commit in 30 s.
+**Found by** the independent history audit: on links of 50 Mbit/s, an entry of 3.9 MB did not commit in 30 s.
 
 **Cause.** The heartbeats, responses and pings of all groups queue behind a transfer. The election timer, the quorum
 check, the link's timeout and the snapshot's timeout all counted only their own complete messages.

@@ -1,6 +1,6 @@
 # HISTORY-F5: one cut link stopped messages and rate-limited calls
 
-Found by the independent history tester. Of three nodes, two could not reach each other. All partitions
+Found by the independent history audit. Of three nodes, two could not reach each other. All partitions
 served, but no message or permit passed between their leaders.
 
 **Cause.** Messages between nodes needed a direct link.

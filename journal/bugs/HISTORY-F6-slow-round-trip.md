@@ -1,6 +1,6 @@
 # HISTORY-F6: a leader with a round trip above 250 ms sent no call
 
-**Found by** the independent history tester: with a round trip of 300 ms, none of 20 calls was sent in 30 s.
+**Found by** the independent history audit: with a round trip of 300 ms, none of 20 calls was sent in 30 s.
 
 **Cause.** A lease lasted 250 ms from the sending of its heartbeat, so it had expired when the response arrived. The
 election timeouts and the quorum check were fixed too.

@@ -1,6 +1,6 @@
 # HISTORY-F7: a handover let a timer overtake a queued input
 
-**Found by** the independent tester of histories.
+**Found by** the independent audit of histories.
 
 **Symptom.** After a SIGTERM 0.2 s past the due time, 20 of 20 timers fired before inputs that had arrived 1.1 s before it.
 

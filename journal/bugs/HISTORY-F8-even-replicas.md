@@ -1,6 +1,6 @@
 # HISTORY-F8: with an even number of replicas, a dead node was never replaced
 
-**Found by** the independent history tester.
+**Found by** the independent history audit.
 
 **Symptom.** With four replicas, none of a dead node's five was rebuilt within 60 s.
 

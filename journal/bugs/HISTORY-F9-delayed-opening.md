@@ -1,6 +1,6 @@
 # HISTORY-F9: a failed opening fenced a later instance
 
-**Found.** By the independent history tester. The only live instance failed with `FENCED`.
+**Found.** By the independent history audit. The only live instance failed with `FENCED`.
 
 **Cause.** A delayed request allocated an epoch unconditionally.
 

@@ -1,6 +1,6 @@
 # HTTP-F1: connections without a token stopped a node
 
-**Found by** the independent HTTP tester. 1,527 TLS connections each sent 5,400 headers `a:b` and never ended the head. A node with 1 GiB exited with status 70.
+**Found by** the independent HTTP audit. 1,527 TLS connections each sent 5,400 headers `a:b` and never ended the head. A node with 1 GiB exited with status 70.
 
 **Cause.** Netty's decoder holds an incomplete head as objects, about 700 kB for those 16 KiB, and no budget knew of it. A complete head was charged 2 KiB whatever its size.
 

@@ -1,6 +1,6 @@
 # HTTP-F11: preview streams beyond 1,024 keys stayed empty
 
-**Found.** By the independent HTTP tester. The last 76 of 1,100 streams got status 200 and no preview.
+**Found.** By the independent HTTP audit. The last 76 of 1,100 streams got status 200 and no preview.
 
 **Cause.** A node allows a connection 1,024 watches, all HTTP clients share one, and the client only logged
 the refusal.

@@ -1,6 +1,6 @@
 # HTTP-F12: a renewal dropped the extra host names
 
-**Found.** By the independent HTTP tester. Clients of a load balancer's name failed after the documented
+**Found.** By the independent HTTP audit. Clients of a load balancer's name failed after the documented
 renewal.
 
 **Cause.** The names came only from the arguments.

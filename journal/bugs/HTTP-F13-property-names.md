@@ -1,6 +1,6 @@
 # HTTP-F13: property names of earlier events made other keys pause
 
-**Found by** the independent HTTP tester. After events with long, new property names, later keys were
+**Found by** the independent HTTP audit. After events with long, new property names, later keys were
 quarantined for `OutOfMemoryError`.
 
 **Cause.** Jackson's shared symbol table retains 6,000 names of any length, and a parser copies it to add one.

@@ -1,6 +1,6 @@
 # HTTP-F14: a key from `openssl ecparam -genkey` was refused
 
-**Found.** By the independent HTTP tester. The node did not start.
+**Found.** By the independent HTTP audit. The node did not start.
 
 **Cause.** Only the first PEM object was read, which is `EC PARAMETERS`.
 

@@ -1,6 +1,6 @@
 # HTTP-F15: a tab in a subscription's name broke the console
 
-**Found.** By the independent HTTP tester. The service panel showed a JSON error.
+**Found.** By the independent HTTP audit. The service panel showed a JSON error.
 
 **Cause.** Label values were parsed as JSON strings, but Prometheus escapes only backslashes, quotes and line
 feeds.

@@ -1,6 +1,6 @@
 # HTTP-F4: `fetch` got 429 forever
 
-**Found.** By the independent HTTP tester. With 240 partitions, each response had 65 MB, even with
+**Found.** By the independent HTTP audit. With 240 partitions, each response had 65 MB, even with
 `max_bytes=1`.
 
 **Cause.** Each partition returns at least one block, and the response held all of them.

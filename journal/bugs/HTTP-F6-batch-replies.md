@@ -1,6 +1,6 @@
 # HTTP-F6: the replies of one batch exhausted the heap
 
-**Found.** By the independent HTTP tester. 100,000 replies of 1.9 kB ended in `OutOfMemoryError`.
+**Found.** By the independent HTTP audit. 100,000 replies of 1.9 kB ended in `OutOfMemoryError`.
 
 **Cause.** Every reply, and then a JSON tree of it, was kept outside the budget until the response was
 encoded.

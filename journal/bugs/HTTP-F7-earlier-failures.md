@@ -1,6 +1,6 @@
 # HTTP-F7: a resumed `submit` or a retried batch hid its failures
 
-**Found.** By the independent HTTP tester. The second run printed `0 failed` and exited with 0, with 10 dead
+**Found.** By the independent HTTP audit. The second run printed `0 failed` and exited with 0, with 10 dead
 letters in the cluster.
 
 **Cause.** Outcomes up to the resume position are deleted, and those positions were counted as plain
@@ -17,7 +17,7 @@ duplicates.
 lost, and the second run would still exit with 0. Keeping `FAILED` outcome rows would need deletions in every
 command that removes a dead letter, and would miss older failures. The cost is a scan of all dead letters for
 each resumed run and each batch with duplicates. Nothing is found while a node of the previous release runs. Requiring cluster format 3 failed the
-tester's script, because a new cluster takes seconds to reach it; the client now asks the nodes.
+audit's script, because a new cluster takes seconds to reach it; the client now asks the nodes.
 
 **Replies.** A retried batch also lacked the replies of its duplicates. The producer of a batch now asks its partitions
 to delete settled outcomes 10 to 22 minutes later, and `ListFailedInputs` lists the replies among them

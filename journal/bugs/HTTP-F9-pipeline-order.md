@@ -1,6 +1,6 @@
 # HTTP-F9: a pipelined event overtook the batch before it
 
-**Found by** the independent HTTP tester, in 100 of 100 pairs on one connection.
+**Found by** the independent HTTP audit, in 100 of 100 pairs on one connection.
 
 **Cause.** `Concurrency` let two writes overlap if their resources differed. A batch's resource was its producer, which never equals a key.
 

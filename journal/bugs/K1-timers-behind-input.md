@@ -1,6 +1,6 @@
 # K1: timers waited behind the inputs of other keys
 
-**Found by** the simulator, and on real processes by the independent tester of histories.
+**Found by** the simulator, and on real processes by the independent audit of histories.
 
 **Symptom.** Behind 40,000 inputs of 1 ms, timers of idle keys were 42 s late. Seeds 14307395, 14311421 and 14311594 at `3f50a6f`
 failed `TimersTimely`.

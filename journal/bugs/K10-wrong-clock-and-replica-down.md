@@ -1,6 +1,6 @@
 # K10: one wrong clock delayed timers while a replica was down 
 
-**Found by** the developers, and on real processes by the independent tester of histories.
+**Found** during development, and on real processes by the independent audit of histories.
 
 **Symptom.** With one clock 5 min ahead and another node down for over 10 s, new timers kept a due time 300 s late.
 

@@ -1,6 +1,6 @@
 # K17: the test of a failed ingestion failed with tiered compaction
 
-**Found by** the developers, in an [experiment](../point-row-store.md) that was dropped. It is no bug of the product.
+**Found** during development, in an [experiment](../point-row-store.md) that was dropped. It is no bug of the product.
 
 **Symptom.** With RocksDB's universal compaction, `failedIngestionThatReachedTheManifestLeavesThePreviousCheckpoint` finds checkpoint 0
 instead of 1. That repeated in three of three runs.

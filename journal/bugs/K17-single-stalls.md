@@ -1,6 +1,6 @@
 # K17: single stalls of 6.3 s and 70 s (unexplained)
 
-**Found by** the developers' fault runs. Neither has a log or a history left, and neither has recurred in a recorded run. No test shows them.
+**Found by** fault runs. Neither has a log or a history left, and neither has recurred in a recorded run. No test shows them.
 
 ## 6.3 s in `bin/chaos poison --seed 3`
 

@@ -1,6 +1,6 @@
 # K2: keys paused for a handler timeout that did not happen
 
-**Found by** the simulator, and on real processes by the independent tester of histories.
+**Found by** the simulator, and on real processes by the independent audit of histories.
 
 **Symptom.** Keys paused with `did not return within`: after a process pause of 32 s, and in seeds 14401090, 14402689, 21000045 and
 21005295 at `3f50a6f`.

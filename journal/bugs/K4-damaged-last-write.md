@@ -1,6 +1,6 @@
 # K4: two damaged blocks of the log's last write passed as a torn write
 
-**Found by** the log's author, who documented it as a limit. The independent history tester reproduced it.
+**Found by** the log's author, who documented it as a limit. The independent history audit reproduced it.
 
 **Symptom.** A replica restarted without an entry that it had acknowledged, and voted. With a replica that had
 never seen the entry, it formed a majority that lost it.

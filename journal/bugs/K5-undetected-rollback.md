@@ -10,7 +10,7 @@
 
 ## In-place restores that equal `chown -R`
 
-- **Found by** the independent tester of the operator's tools, beside [TOOLS-F3](TOOLS-F3-truncated-link-time.md). `rsync -a --inplace --ignore-times` of running nodes' backups, after a crash, lost 20 of 20 later events.
+- **Found by** the independent audit of the operator's tools, beside [TOOLS-F3](TOOLS-F3-truncated-link-time.md). `rsync -a --inplace --ignore-times` of running nodes' backups, after a crash, lost 20 of 20 later events.
 - **Why it stays open:** it keeps every inode and creation time, restores every modification time, and advances every change time. So does `chown -hR` after a crash at the time of the backup, which must stay intact. A marker that is replaced while the node runs would tell them apart, and was rejected above.
 - **Test:** `WriteAheadLogFileTest.detectsARestoreInPlaceThatAlsoRewritesTheIdentityFile` is the expected failure.
 

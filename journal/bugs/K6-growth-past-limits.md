@@ -1,6 +1,6 @@
 # K6: timers and messages grow past every limit
 
-**Found by** the developers, who had documented it: handlers that produce from timers or messages filled the disk or
+**Found** during development, and documented: handlers that produce from timers or messages filled the disk or
 the heap.
 
 **Cause.** The limits refused only external input.

@@ -1,6 +1,6 @@
 # K7: one key blocked the others of its partition (partly open)
 
-**Found by** the developers, who had documented it: the emits, asynchronous calls or dead letters of one key can fill
+**Found** during development, and documented: the emits, asynchronous calls or dead letters of one key can fill
 `limits.backlog`, and one full inbox blocks a producer with source positions.
 
 **Cause.** Only inboxes were counted per key.

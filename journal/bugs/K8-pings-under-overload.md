@@ -2,7 +2,7 @@
 
 [Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
-**Found by** the developers, as the remainders of [K8](K8-slow-resend.md) and [K1](K1-timers-behind-input.md).
+**Found** during development, as the remainders of [K8](K8-slow-resend.md) and [K1](K1-timers-behind-input.md).
 
 **Method.** Three nodes with three partitions and heaps of 2 GiB shared three cores with the client, on a busy host. For 120 s, one
 producer offered twice the measured capacity, as far as `submit` let it. It also submitted 585 cancellations, each 2 s before its due time.

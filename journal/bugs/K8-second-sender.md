@@ -2,7 +2,7 @@
 
 [Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
-**Found by** the independent history tester, without overload. The leader could send, but received nothing from its peers. A cancellation was submitted 450 ms before
+**Found by** the independent history audit, without overload. The leader could send, but received nothing from its peers. A cancellation was submitted 450 ms before
 the due time, and another client's event reached the key 30 ms after it. 20 of 20 timers fired, in three rounds, and none without that event.
 
 **Cause**, from the code. Nothing committed, so the producer's batches stayed unanswered, and the cancellation was only announced. The later event entered

@@ -2,7 +2,7 @@
 
 [Submit times and the input watermark](../input-watermark.md) have since replaced the mechanisms and tests below.
 
-**Found by** the developers, and on real processes by the independent tester of histories.
+**Found** during development, and on real processes by the independent audit of histories.
 
 **Symptom.** After a full restart, 20 of 20 timers fired before pings that were submitted 4 s early, behind 60,000 inputs of 0.2 ms.
 

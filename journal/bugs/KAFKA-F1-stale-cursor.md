@@ -1,6 +1,6 @@
 # KAFKA-F1, LEADS-F2: a sink read its cursor from a deposed leader
 
-**Found by.** The independent connector tester at a restart, and the tester of earlier leads in a
+**Found by.** The independent connector audit at a restart, and the audit of earlier leads in a
 running sink.
 
 **Symptom.** 4,000 committed records for 3,000 emits, or a sink that could not start again.

@@ -1,6 +1,6 @@
 # KAFKA-F11: U+0000 stopped a partition of the JDBC writer
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** 8,800 of 10,001 rows.
 

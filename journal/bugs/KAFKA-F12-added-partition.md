@@ -1,6 +1,6 @@
 # KAFKA-F12: an added topic partition stopped the connector
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** A superseded source fenced its successor, and a source exited after 10 s of a cluster
 outage.

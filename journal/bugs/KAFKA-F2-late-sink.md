@@ -1,6 +1,6 @@
 # KAFKA-F2: a sink lost its first emits
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** Up to 3,457 of 50,000 emits never reached the topic.
 

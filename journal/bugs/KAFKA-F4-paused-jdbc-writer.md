@@ -1,6 +1,6 @@
 # KAFKA-F4: a paused JDBC writer stopped the other
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** 0 rows for 41,600 emits.
 

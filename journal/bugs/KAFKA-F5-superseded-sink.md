@@ -1,6 +1,6 @@
 # KAFKA-F5: a superseded sink kept half of the partitions
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** The successor wrote 540 of 1,000 emits in 180 s.
 

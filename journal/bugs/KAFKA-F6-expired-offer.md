@@ -1,6 +1,6 @@
 # KAFKA-F6: expired offers were accepted after an outage
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** 50 of 50 late acceptances were paid at a discount.
 

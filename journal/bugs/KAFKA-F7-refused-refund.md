@@ -1,6 +1,6 @@
 # KAFKA-F7: skipping a refused refund debited the payer twice
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** Debits of 98,000 and 100,000 cents for one invoice.
 

@@ -1,6 +1,6 @@
 # KAFKA-F8: a sink could not read a day of commit markers
 
-**Found by.** The independent connector tester.
+**Found by.** The independent connector audit.
 
 **Symptom.** The sink had not started after 150 s.
 

@@ -1,6 +1,6 @@
 # KAFKA-F9, KAFKA-F10, K15: missed and false truncations
 
-**Found by.** The independent connector tester. K15 was a documented limit.
+**Found by.** The independent connector audit. K15 was a documented limit.
 
 **Symptom.** A source skipped 50 records after a truncation. Another reported a loss when a deposed
 leader had a shorter log.

@@ -1,6 +1,6 @@
 # LEADS-F10: a redrive let a timer overtake the input that cancels it
 
-**Found by** the independent tester who followed up the other testers' leads.
+**Found by** the independent audit that followed up the other audits' leads.
 
 **Symptom.** 50 of 50 timers fired before pings that had arrived in time.
 

@@ -1,6 +1,6 @@
 # LEADS-F12: repeats got no outcome at the backlog quota
 
-**Found.** By the independent tester of earlier leads. A processed event got 429.
+**Found.** By the independent audit of earlier leads. A processed event got 429.
 
 **Cause.** The quota was checked before deduplication.
 

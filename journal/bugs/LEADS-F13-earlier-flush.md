@@ -1,6 +1,6 @@
 # LEADS-F13: an earlier flush reported a later refusal
 
-**Found.** By the independent tester of earlier leads. The flush after a refused input succeeded.
+**Found.** By the independent audit of earlier leads. The flush after a refused input succeeded.
 
 **Cause.** All flushes shared one count of refusals.
 

@@ -1,6 +1,6 @@
 # LEADS-F14: compaction discarded dead letters
 
-**Found by.** The independent tester of earlier leads.
+**Found by.** The independent audit of earlier leads.
 
 **Symptom.** 750,000 of 3,000,000 bytes remained.
 

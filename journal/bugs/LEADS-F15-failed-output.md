@@ -1,6 +1,6 @@
 # LEADS-F15: commands exited with 0 after their output had failed
 
-Found by the independent tester of open leads. With a full disk, `dead-letter list` wrote nothing and
+Found by the independent audit of open leads. With a full disk, `dead-letter list` wrote nothing and
 succeeded.
 
 **Cause.** `PrintStream` hides write errors, and `tail` took each for a closed pipe.

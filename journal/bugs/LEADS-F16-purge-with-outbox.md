@@ -1,6 +1,6 @@
 # LEADS-F16: undelivered messages recreated purged keys
 
-Found by the independent tester of open leads. `key purge-type` succeeded, and 29 paused keys of the type
+Found by the independent audit of open leads. `key purge-type` succeeded, and 29 paused keys of the type
 appeared later.
 
 **Cause.** The purge ignored outboxes.

@@ -1,6 +1,6 @@
 # LEADS-F18: a late event started a deleted shipment again
 
-**Found by.** The independent tester of earlier leads.
+**Found by.** The independent audit of earlier leads.
 
 **Symptom.** 20 holds and 10 texts for 10 delivered shipments.
 

@@ -1,6 +1,6 @@
 # LEADS-F3: a changed request passed for the journaled one
 
-**Found by** the independent tester of leads. A new jar added a private field to one request and reversed a
+**Found by** the independent audit of leads. A new jar added a private field to one request and reversed a
 `LinkedHashSet` in another. 20 of 20 open invocations committed, and `replay` exited with 0.
 
 **Cause.** Every journal was also compared in the form of format 1, which omits private fields and sorts every

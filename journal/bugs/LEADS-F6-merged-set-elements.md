@@ -1,6 +1,6 @@
 # LEADS-F6: sets in state lost committed elements
 
-**Found by** the independent tester of leads. 2 of 6 appointments remained of a `TreeSet` that compares a
+**Found by** the independent audit of leads. 2 of 6 appointments remained of a `TreeSet` that compares a
 transient field. Another set lost 2 of 5 stops when its class gained a field.
 
 **Cause.** A set was proven from its elements alone, decoding ignored the result of `add`, and a changed class

@@ -1,6 +1,6 @@
 # LEADS-F9: HTTP and Java did not deduplicate a non-ASCII idempotency key
 
-**Found by** the independent tester of the suspected bugs. 20 events with keys such as `Montréal-1`, sent through both interfaces, were applied 40 times.
+**Found by** the independent audit of the suspected bugs. 20 events with keys such as `Montréal-1`, sent through both interfaces, were applied 40 times.
 
 **Cause.** `EventRoutes` passed on a bare header's bytes as Latin-1 characters. Only the quoted form was checked.
 

@@ -1,6 +1,6 @@
 # LEASE-F1: stalled response bodies delayed healthy responses
 
-**Found.** By the independent tester of CALLS-F6's fix. 200 responses of 20 KB stalled, and the others took a median of 35 s.
+**Found.** By the independent audit of CALLS-F6's fix. 200 responses of 20 KB stalled, and the others took a median of 35 s.
 
 **Cause.** A regression of that fix. Every response above 8 KiB reserved 1 MiB, so the stalled ones filled the pool and timed out in series.
 

@@ -1,6 +1,6 @@
 # LEASE-F2: two fixes were off for a `produce` token at format 2
 
-**Found.** By the independent tester of the fixes for CLIENT-F20 and LEDGER-F1. With the token that `dockslip init` writes for producers, both bugs showed again.
+**Found.** By the independent audit of the fixes for CLIENT-F20 and LEDGER-F1. With the token that `dockslip init` writes for producers, both bugs showed again.
 
 **Cause.** That token could not learn the nodes' release, so the producer opened in the old way. It then sent no instance id for its whole life, even after the upgrade.
 

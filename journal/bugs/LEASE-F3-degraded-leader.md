@@ -1,6 +1,6 @@
 # LEASE-F3: a leader with degraded links was never replaced
 
-**Found by** the independent lease tester. With 500 KB/s for a load of 1 MB/s, inputs took a median of 16.6 s.
+**Found by** the independent lease audit. With 500 KB/s for a load of 1 MB/s, inputs took a median of 16.6 s.
 
 **Cause.** A regression of HISTORY-F4's fix. Its limit applied to the link's queue, but the backlog was in the leader's log.
 

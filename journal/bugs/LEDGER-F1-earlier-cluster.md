@@ -1,6 +1,6 @@
 # LEDGER-F1: a producer of an earlier cluster stored its position in the new one
 
-**Found.** By the independent history tester. A cluster was emptied and founded again while producer `feed` stayed open. A new instance resent 1 to 200, and the old one closed. The next instance resumed at 1000, so 800 events were `ACCEPTED` and never applied.
+**Found.** By the independent history audit. A cluster was emptied and founded again while producer `feed` stayed open. A new instance resent 1 to 200, and the old one closed. The next instance resumed at 1000, so 800 events were `ACCEPTED` and never applied.
 
 **Cause.** Epochs start at 1 in each founding, and a batch named only its epoch. A position update follows position 0, so it shows no gap.
 

@@ -1,6 +1,6 @@
 # LEDGER-F2: a resend after a restore counted dead letters as accepted
 
-**Found.** By the independent history tester. After one copyset was restored, `dockslip submit` reported 58 of 114 dead letters.
+**Found.** By the independent history audit. After one copyset was restored, `dockslip submit` reported 58 of 114 dead letters.
 
 **Cause.** A regression of CLUSTER-F1's fix, which lowered the resume position. An intact partition has deleted the outcomes up to its own, higher position, so the client answers those as `ACCEPTED`. The scan for earlier failures ended at the resume position.
 

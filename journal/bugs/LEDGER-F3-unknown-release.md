@@ -1,6 +1,6 @@
 # LEDGER-F3: `submit` with a `produce` token reported no failures at format 2
 
-**Found.** By the independent history tester, on upgraded nodes whose dead member kept format 2.
+**Found.** By the independent history audit, on upgraded nodes whose dead member kept format 2.
 
 **Cause.** The client asks the nodes whether they know the scan for earlier failures. That needs the role `consume`, and no answer counted as "no", which ends the scan with nothing.
 

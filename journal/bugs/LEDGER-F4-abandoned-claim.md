@@ -1,6 +1,6 @@
 # LEDGER-F4: an abandoned HTTP claim fenced its sender's later one
 
-**Found.** By the independent history tester. A claim timed out on a paused node, and was repeated on another. When the first resumed, the consumer got 409.
+**Found.** By the independent history audit. A claim timed out on a paused node, and was repeated on another. When the first resumed, the consumer got 409.
 
 **Cause.** K14's check that the sender is still connected covered only routes of the role `admin`.
 

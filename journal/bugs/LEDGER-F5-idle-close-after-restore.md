@@ -1,6 +1,6 @@
 # LEDGER-F5: an idle producer closed normally after a restore had lost its inputs
 
-**Found** by the independent history tester. A restore lost 800 of 1,000 confirmed inputs, and only a warning said so.
+**Found** by the independent history audit. A restore lost 800 of 1,000 confirmed inputs, and only a warning said so.
 
 **Cause.** A producer learned of a restore from the answer to an input. On closing, a refused position update was only logged,
 and a producer that had stored its position sent nothing.

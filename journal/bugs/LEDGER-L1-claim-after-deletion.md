@@ -1,6 +1,6 @@
 # LEDGER-L1: a delayed claim recreated a deleted subscription
 
-**Found** as a lead by the independent history tester, by reading. Reproduced in the simulator only.
+**Found** as a lead by the independent history audit, by reading. Reproduced in the simulator only.
 
 **Cause.** The condition of a first claim was epoch 0, which held again once the subscription was deleted. The recreated
 subscription then retained emits that nobody read.

@@ -1,6 +1,6 @@
 # MIRROR-F2: a newer copy that started after a recovery was overwritten
 
-- **Found by** the independent tester of the manifest mirror. Two nodes were listed as lost, and later started with newer copies than the one that
+- **Found by** the independent audit of the manifest mirror. Two nodes were listed as lost, and later started with newer copies than the one that
   served. They caught up without an error, and 40 of 40 events were gone from their directories.
 - **Cause:** `HistoryGuard.hasMissedRecovery` and `Follower.checkNotNewerThanRecovery` exempt an untrusted copy, because a minority of copies must
   catch up without a command. For a trusted copy, only the second check applied, and a snapshot bypassed it. Nothing stored where a recovery had continued.

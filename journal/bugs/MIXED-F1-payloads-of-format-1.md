@@ -1,6 +1,6 @@
 # MIXED-F1: payloads of format 1 were read into fields
 
-**Found by** the independent upgrade tester. A class held cents, and its accessors used dollars. After the upgrade, 125000 became 1250 in
+**Found by** the independent upgrade audit. A class held cents, and its accessors used dollars. After the upgrade, 125000 became 1250 in
 timer payloads, accepted events and `Codec.json` state.
 
 **Cause.** Format 1 called getters and setters, and later formats use the fields. The JSON does not say which.
@@ -9,7 +9,7 @@ timer payloads, accepted events and `Codec.json` state.
 with the key, and passed it to the codecs in a thread-local. A key that only format 1 had written was read through the setters, and one
 that both had written paused at an ambiguous value. New JSON of such a key got a space after its first bracket, as a marker.
 
-The original case passed, but the independent setter tester found these regressions:
+The original case passed, but the independent setter audit found these regressions:
 
 | id | symptom | cause |
 | --- | --- | --- |

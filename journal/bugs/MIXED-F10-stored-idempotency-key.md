@@ -1,6 +1,6 @@
 # MIXED-F10: a stored non-ASCII idempotency key was refused
 
-**Found.** By the independent tester of mixed releases. It was a regression from the fix of LEADS-F9. A repeat
+**Found.** By the independent audit of mixed releases. It was a regression from the fix of LEADS-F9. A repeat
 across the upgrade got 400, and its sender applied the event again under the percent-encoded key.
 
 **Cause.** The header was refused before any lookup.

@@ -1,6 +1,6 @@
 # MIXED-F11: a resend of format 2 still skipped lost events
 
-**Found.** By the independent tester of mixed releases. After a restore, 336 events stayed missing if the
+**Found.** By the independent audit of mixed releases. After a restore, 336 events stayed missing if the
 client was of `3f50a6f`, or if one node kept the cluster at format 2.
 
 **Cause.** `OpenProducer` does not tell a client which partitions were recovered, so it takes the highest

@@ -1,6 +1,6 @@
 # MIXED-F12: an unchanged jar had another version after the upgrade
 
-Found by the independent tester of mixed releases. 24 of 24 keys with open calls of format 1 paused.
+Found by the independent audit of mixed releases. 24 of 24 keys with open calls of format 1 paused.
 
 **Cause.** Format 1 hashed only the main jar, and format 2 only its direct libraries. Since the fix of LEADS-F3,
 a request of format 1 matches in full only under the same version.

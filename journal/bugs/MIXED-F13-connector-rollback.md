@@ -1,6 +1,6 @@
 # MIXED-F13: a source reported a truncation after a rollback
 
-**Found by** the independent upgrade tester. The connector was rolled back to `3f50a6f`, the broker restarted, and after the next
+**Found by** the independent upgrade audit. The connector was rolled back to `3f50a6f`, the broker restarted, and after the next
 upgrade the source stopped although Kafka had every record. The fix of [KAFKA-F9](KAFKA-F9-truncation.md) caused that.
 
 **Cause.** The old release advances the offset, and not the leader epoch. To Kafka, that pair looks like a truncation.

@@ -1,6 +1,6 @@
 # MIXED-F14: moving a field into a nested record behind a getter reset it
 
-**Found by** the independent upgrade tester. `Carrier(account, balance)` became `Carrier(account)` with an annotated `balance()`, and
+**Found by** the independent upgrade audit. `Carrier(account, balance)` became `Carrier(account)` with an annotated `balance()`, and
 12 of 12 balances were committed as 0.
 
 **Cause.** The check of [CLIENT-F3](CLIENT-F3-renamed-field.md) needed an absent field of the same class.
@@ -23,7 +23,7 @@ of a packed value has always held fields alone.
 those parts, which changed the bytes that `PackedStateTest.formatIsFixed` pins.
 
 **Third fix, undone.** Unmarked JSON still pauses that unchanged class. The attempt counted a getter as derived if its result changed within 2 ms. A rename behind
-such a getter then lost the field's value silently, also with a random default, as in a case of the independent setter tester. That is worse than the pause.
+such a getter then lost the field's value silently, also with a random default, as in a case of the independent setter audit. That is worse than the pause.
 
 **Why the rest cannot be fixed.** Take one class with a field `balance`, and one with a getter `balance` whose formula a deployment changes. Both store the same unmarked
 JSON, and both can be followed by the same new class. The first must pause, and the second must not.

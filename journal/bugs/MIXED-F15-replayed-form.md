@@ -1,6 +1,6 @@
 # MIXED-F15: `replay` reported the new form of a value as a difference
 
-Found by the independent tester of mixed releases, with a reply that the previous release had recorded.
+Found by the independent audit of mixed releases, with a reply that the previous release had recorded.
 
 **Cause.** The fix of CLIENT-F4 added `@type` to emits, replies and asynchronous requests, and a replay compares
 bytes.

@@ -1,6 +1,6 @@
 # MIXED-F2: plain JSON was read as if the wrong writer had written it
 
-**Found by** the independent upgrade tester. A class held cents, and its accessors used dollars. After its state changed from
+**Found by** the independent upgrade audit. A class held cents, and its accessors used dollars. After its state changed from
 `Codec.json` to the default codec, 125000 became 12500000. The fix of [LEADS-F7](LEADS-F7-shadowed-field.md) caused that.
 
 **Cause.** We had assumed that default state in plain JSON is always from format 1, and read it through its setters. But

@@ -1,6 +1,6 @@
 # MIXED-F3: state of an unchanged class became unreadable
 
-**Found by** the independent upgrade tester. A record with `@JsonInclude(NON_NULL)`, a null field and a getter `isOverdue` paused
+**Found by** the independent upgrade audit. A record with `@JsonInclude(NON_NULL)`, a null field and a getter `isOverdue` paused
 its key once the time had passed. The fix of [CLIENT-F3](CLIENT-F3-renamed-field.md) caused that.
 
 **Cause.** `DerivedProperties` took a changed getter beside any absent field for a rename. It also called all getters, so one

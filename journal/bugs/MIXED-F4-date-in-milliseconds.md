@@ -1,6 +1,6 @@
 # MIXED-F4, MIXED-F8: dates in milliseconds became undecodable, and other values still changed
 
-**Found by** the independent upgrade tester. After the upgrade, accepted events with a `Date` in milliseconds became dead letters, and
+**Found by** the independent upgrade audit. After the upgrade, accepted events with a `Date` in milliseconds became dead letters, and
 journaled responses paused their keys. The fix of [CLIENT-F17](CLIENT-F17-number-coercion.md) caused that. It had also missed
 `Timestamp`, `Calendar`, primitive arrays and dates with a pattern.
 

@@ -1,7 +1,7 @@
 # MIXED-F5, EDGE-F3: the form of a request with a sealed type
 
-The independent tester of mixed releases found that old nodes paused the keys whose calls an upgraded node had
-journaled. Another tester found that a request declared as a concrete sealed class lost the fields of its
+The independent audit of mixed releases found that old nodes paused the keys whose calls an upgraded node had
+journaled. Another audit found that a request declared as a concrete sealed class lost the fields of its
 subclass.
 
 **Cause.** The fix of CLIENT-F4 wrote `@type` in untyped positions at any cluster format. Separately,

@@ -1,6 +1,6 @@
 # MIXED-F6: sealed state with a factory or a converter paused its key
 
-**Found by** the independent upgrade tester, with state that format 1 had stored.
+**Found by** the independent upgrade audit, with state that format 1 had stored.
 
 **Cause.** The class analysis followed the superclass of an interface, which is null. A property's converter received the implicit
 `@type`, which it does not know.

@@ -1,6 +1,6 @@
 # MIXED-F7: an unmodifiable constant in two fields paused the key
 
-**Found by** the independent upgrade tester. The fix of [CLIENT-F6](CLIENT-F6-shared-object.md) caused it.
+**Found by** the independent upgrade audit. The fix of [CLIENT-F6](CLIENT-F6-shared-object.md) caused it.
 
 **Cause.** The container behind a wrapper counted as shared and mutable, even if no reference could modify it.
 

@@ -1,6 +1,6 @@
 # OVERLOAD-F1: a result on the old version narrowed committed state
 
-**Found by** the independent overload tester. A deployment changed a `Set` to a `List`, or a `float` to a `double`. A key stored such a
+**Found by** the independent overload audit. A deployment changed a `Set` to a `List`, or a `float` to a `double`. A key stored such a
 value, and then the result of an earlier call ran on the old version, which rewrote it without its duplicates or digits.
 
 **Cause.** The check of [RECORD-F2](RECORD-F2-pinned-result.md) only counted the properties of `Codec.json` state.

@@ -1,6 +1,6 @@
 # OVERLOAD-F10: one call that looped inside the JDK blocked its service
 
-Found by the independent overload tester. One call backtracked in a regular expression, and only 59 of 120 trivial
+Found by the independent overload audit. One call backtracked in a regular expression, and only 59 of 120 trivial
 calls ended.
 
 **Cause.** The stop reached no poll, so the attempt never reported its violation. Each retry kept one more thread

@@ -1,6 +1,6 @@
 # OVERLOAD-F3: a function was stopped for its garbage and other runs' memory
 
-**Found.** By the independent overload tester. Three at-most-once functions dropped 70 MiB each and waited, while 80 correct
+**Found.** By the independent overload audit. Three at-most-once functions dropped 70 MiB each and waited, while 80 correct
 handlers held 400 MiB of a heap of 1 GiB. All three calls ended as unknown without being sent.
 
 **Cause.** The collection before a stop confirms only the heap's total growth. The guard then stopped the callbacks that had
@@ -11,7 +11,7 @@ others may retain.
 
 **Rejected by reasoning.** Requiring only that its own allocation exceeds the limit would still stop a function with more garbage.
 
-**Test.** `AllocationWindowTest`. The tester's case also passes with 600 MiB of garbage, with five handlers of 80 MiB, and with
+**Test.** `AllocationWindowTest`. The audit's case also passes with 600 MiB of garbage, with five handlers of 80 MiB, and with
 a heap of 2 GiB.
 
 **Cost and limit.** Runs that fill the heap at the same time, or beside one with much garbage, are stopped later. From five

@@ -1,6 +1,6 @@
 # OVERLOAD-F4: a function's timeout failed a class initializer
 
-Found by the independent overload tester. A client class connected in its initializer while its service was slow.
+Found by the independent overload audit. A client class connected in its initializer while its service was slow.
 All later attempts on that node threw `NoClassDefFoundError`.
 
 **Cause.** The fix of APP-F2 spared the initializers of handlers only.

@@ -1,6 +1,6 @@
 # OVERLOAD-F5: functions that waited for a core exceeded their rate limit
 
-Found by the independent overload tester. Behind eight long computations, 60 requests left in one second at a limit
+Found by the independent overload audit. Behind eight long computations, 60 requests left in one second at a limit
 of 20.
 
 **Cause.** The rate permit was used when the attempt went to the transport. The attempts that waited there started

@@ -1,6 +1,6 @@
 # OVERLOAD-F6: downloads with the JDK's `HttpClient` stopped a majority
 
-**Found.** By the independent overload tester. 2,000 handlers each downloaded 5 MiB and held them for 3 s. Two of three nodes
+**Found.** By the independent overload audit. 2,000 handlers each downloaded 5 MiB and held them for 3 s. Two of three nodes
 with heaps of 1 GiB ran out of memory.
 
 **Cause.** The client collects a body on its own threads. Their allocations were charged to no run, and they reach no poll. A

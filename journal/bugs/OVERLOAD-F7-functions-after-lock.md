@@ -1,6 +1,6 @@
 # OVERLOAD-F7: functions that had waited for a lock all computed at once
 
-Found by the independent overload tester; a regression. 1,500 functions waited for one token refresh and then
+Found by the independent overload audit; a regression. 1,500 functions waited for one token refresh and then
 computed for 1 s each. Timers were 13 s late, there were 42 elections, and at-most-once calls ended unsent.
 
 **Cause.** The permit of a function that waits for a lock stops counting, so all others started. Each then

@@ -1,6 +1,6 @@
 # OVERLOAD-F8: handlers that blocked and then computed starved Raft (open)
 
-Found by the independent overload tester. 1,500 runs that slept 50 ms and computed 300 ms caused 59 elections, and
+Found by the independent overload audit. 1,500 runs that slept 50 ms and computed 300 ms caused 59 elections, and
 14 at-most-once calls ended unsent.
 
 **Cause.** A run that had blocked once counted only against the 1,024 threads, so hundreds computed at once.
@@ -18,7 +18,7 @@ priority cannot be raised again, and delays safepoints on a busy machine.
 **Test.** `ComputingBurstTest`, an expected failure.
 
 **Why it was undone (SLICE-F1).** The first burst of slow runs made the application's polls read memory until the node restarted. Our
-own loop took 24 s instead of 18 s. The independent tester of the fix found a numeric handler 15 times slower, after 100 handlers
+own loop took 24 s instead of 18 s. The independent audit of the fix found a numeric handler 15 times slower, after 100 handlers
 that had only slept, so that a correct run of 4 s timed out on an idle node. That takes far less than the bug does. It also took the wait for a slice for a block, and so started over 700 threads (SLICE-F2). Fair turns
 also meant that none of the 1,500 runs ended within 60 s, and code in the JDK was not limited.
 

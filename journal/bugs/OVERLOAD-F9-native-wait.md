@@ -1,6 +1,6 @@
 # OVERLOAD-F9: a handler that waited in a native library did not time out
 
-Found by the independent overload tester; a regression from the fix of APP-F5. A loop around `usleep` still ran
+Found by the independent overload audit; a regression from the fix of APP-F5. A loop around `usleep` still ran
 after 45 s, with a timeout of 3 s.
 
 **Cause.** The JVM reports native code as runnable. `RunClock` knew only the JDK's I/O as blocking, and took the

@@ -1,6 +1,6 @@
 # Call results exceed the memory for rows
 
-**Found by** an independent tester, by reading the code, without a reproduction on a real node.
+**Found by** an independent audit, by reading the code, without a reproduction on a real node.
 
 **Cause.** Full rows stopped handlers, but calls were still sent, and each result was written to the rows.
 

@@ -1,6 +1,6 @@
 # RACES-F2: a loss of quorum for 1 s stopped a partition for 20 s
 
-**Found by** the independent tester of races.
+**Found by** the independent audit of races.
 
 **Symptom.** The same leader was elected again, and served only after 19 s. Timers were 22 s late.
 

@@ -1,6 +1,6 @@
 # RACES-F3 and RACES-F7: fatal errors were ignored during SIGTERM
 
-**Found by** the independent tester of races.
+**Found by** the independent audit of races.
 
 **Symptom.** While a stopping leader waited for a call, a corrupt block's exception reached 18 handlers. Nine caught
 it and committed a wrong reply. A failed fsync in that time logged nothing, and the node exited with 143.

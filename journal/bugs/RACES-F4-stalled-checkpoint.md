@@ -1,6 +1,6 @@
 # RACES-F4: a leader with a stalled state store never handed over
 
-**Found by** the independent tester of races.
+**Found by** the independent audit of races.
 
 **Symptom.** While the fsyncs under one node's `state` directory blocked for 60 s, its partitions processed nothing.
 

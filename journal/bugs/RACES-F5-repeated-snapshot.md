@@ -1,6 +1,6 @@
 # RACES-F5: an installation of over 10 s repeated its snapshot without end
 
-**Found by** the independent tester of races.
+**Found by** the independent audit of races.
 
 **Symptom.** A follower whose installations took 13 s got six snapshots in 90 s, and never caught up.
 

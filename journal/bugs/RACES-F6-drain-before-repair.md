@@ -1,6 +1,6 @@
 # RACES-F6: a drain blocks the repair of a dead node
 
-**Found by** the independent tester of races: node 2 died while node 1 was drained to node 4, and 10 of 12 partitions
+**Found by** the independent audit of races: node 2 died while node 1 was drained to node 4, and 10 of 12 partitions
 kept two live replicas.
 
 **Cause.** The first moves had the dead node in their targets, so they never ended, and held the spare node's two

@@ -1,6 +1,6 @@
 # RACKS-F1: a move that waits for a low disk does not survive a zone's loss 
 
-**Found by** the independent tester of zones and rebuilds. A node was drained while its peer was low on disk space. When the drained
+**Found by** the independent audit of zones and rebuilds. A node was drained while its peer was low on disk space. When the drained
 node's zone failed, the four partitions that were led from it had no leader. Surviving leaders kept their partitions available.
 
 **Cause.** `Reconfiguration.removeVoter` keeps the leaving voter while a staying one is out of sync, but the promotion of the new

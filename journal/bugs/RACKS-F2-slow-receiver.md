@@ -1,6 +1,6 @@
 # RACKS-F2: a spare node with a slow disk blocked rebuilds
 
-**Found by** the independent tester of zones and rebuilds. With fsyncs of 700 ms on one spare node, none of a dead node's 12
+**Found by** the independent audit of zones and rebuilds. With fsyncs of 700 ms on one spare node, none of a dead node's 12
 replicas was rebuilt in 145 s, and a healthy spare stayed empty. `status` gave no reason.
 
 **Cause.** Under load, the learner never satisfies `Replicator.isCaughtUp`. `MoveScheduler` redirected a move only for a receiver that
@@ -12,7 +12,7 @@ has left two receivers has no timeout, because its leader may be the cause.
 
 **Rejected.** A timeout for the whole move would restart the copy of every large partition.
 
-**Failed attempt.** That alone passed the tester's script, but not the test, whose disk counts as stalled during half of each write.
+**Failed attempt.** That alone passed the audit's script, but not the test, whose disk counts as stalled during half of each write.
 The idle control group promoted that node, needed it for a quorum beside the dead voter, and lost its leader. While a voter is out of
 sync, a learner must now have been ready for 1.5 s, which outlasts the detection of a stall.
 

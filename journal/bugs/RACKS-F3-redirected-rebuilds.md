@@ -1,6 +1,6 @@
 # RACKS-F3: a redirected rebuild filled the disk of each receiver
 
-**Found by** the independent tester of zones and rebuilds. Nodes had 1,100 MiB free, and partitions 100 MB. A minute after one of
+**Found by** the independent audit of zones and rebuilds. Nodes had 1,100 MiB free, and partitions 100 MB. A minute after one of
 15 nodes crashed, 12 were low on disk space, and 100 of 120 events were refused. That did not end when the node returned.
 
 **Cause.** A regression of CLUSTER-F13's fix. `ReplicaPlanner.blocksRepair` redirected a repair whose receiver ran low, whatever the

@@ -1,6 +1,6 @@
 # RECORD-F1: the timeout of a service function left its request open
 
-Found by the independent tester of the record. With a function that read a socket without a timeout, 20 of 20
+Found by the independent audit of the record. With a function that read a socket without a timeout, 20 of 20
 placed holds were journaled as refused, and 222 requests were in flight at a limit of 16.
 
 **Cause.** The fix of CALLS-F9 and CALLS-F10 moved functions to platform threads. An interrupt closes a socket

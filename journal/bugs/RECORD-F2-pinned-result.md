@@ -1,6 +1,6 @@
 # RECORD-F2: a result on the old version met the state of the new one
 
-Found by the independent tester of the record. After a deployment that added a state field, 20 of 20 keys paused
+Found by the independent audit of the record. After a deployment that added a state field, 20 of 20 keys paused
 when the results of their earlier calls arrived.
 
 **Cause.** The fix of UPGRADE-F1 pinned `onCallResult` to the version of its call, but the key can run a later

@@ -1,6 +1,6 @@
 # RECORD-F3: computing service functions starved Raft
 
-Found by the independent tester of the record. 1,000 functions that computed for 100 ms caused 179 elections,
+Found by the independent audit of the record. 1,000 functions that computed for 100 ms caused 179 elections,
 and 264 of 300 at-most-once calls ended unsent.
 
 **Cause.** After the fix of CALLS-F10, up to 1,024 runnable platform threads competed with the node's own.

@@ -1,6 +1,6 @@
 # RECORD-F4: a gzip body that was cut in a member's header was still journaled
 
-Found by the independent tester of the record, with a `Content-Length`, and with members that each held one JSON
+Found by the independent audit of the record, with a `Content-Length`, and with members that each held one JSON
 object.
 
 **Cause.** The fix of CALLS-F12 only withdrew the checksum as a proof of completeness, so the framing or the

@@ -1,6 +1,6 @@
 # RECOVER-F2: `rsync -a --inplace` restored a backup undetected
 
-- **Found by** the independent recovery tester. Backups of three running nodes, restored after a crash, served without a command. 40 processed events were missing, and their resends repeated 40 calls.
+- **Found by** the independent recovery audit. Backups of three running nodes, restored after a crash, served without a command. 40 processed events were missing, and their resends repeated 40 calls.
 - **Cause:** rsync keeps every inode, and sets the link's modification time back. That time was the only evidence ([K5](K5-undetected-rollback.md)).
 - **Fix:** a log that was not closed is a copy if both manifests and the link have change times more than a second after the manifests' last write, while the identity file has none. rsync skips that file, which never differs. `chown -R`, `chmod -R` and a relabel include it.
 - **Rejected:** the link's change time alone would make every node a copy after a crash and a recursive `chown`. Replacing the link after each batch makes running backups fail on a vanished file.

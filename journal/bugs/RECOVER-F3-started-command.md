@@ -1,6 +1,6 @@
 # RECOVER-F3: an abandoned HTTP command that had started undid a later one
 
-**Found.** By the independent recovery tester. A `pause` reached a node that was cut off from the leader. Its sender gave up, and resumed the key through another node. 13 of 20 keys were then paused again.
+**Found.** By the independent recovery audit. A `pause` reached a node that was cut off from the leader. Its sender gave up, and resumed the key through another node. 13 of 20 keys were then paused again.
 
 **Cause.** K14's fix checked the connection only at the start. The command then retried for 30 s, and adopted whichever version of the key it read.
 

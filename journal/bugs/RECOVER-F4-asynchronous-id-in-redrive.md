@@ -1,6 +1,6 @@
 # RECOVER-F4: a redrive changed an asynchronous call's id
 
-**Found by** the independent recovery tester. A handler passed the id of a `callAsync` to a `call`, and failed. Another event changed
+**Found by** the independent recovery audit. A handler passed the id of a `callAsync` to a `call`, and failed. Another event changed
 the state that the first request read. The redrive then failed as nondeterministic. A request that read the clock paused its key without any redrive.
 
 **Cause.** A regression of [CORE-F3](CORE-F3-call-id-after-restore.md)'s fix: the id hashes the request, which is journaled only when the invocation ends.

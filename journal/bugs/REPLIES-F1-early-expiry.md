@@ -1,6 +1,6 @@
 # REPLIES-F1: the expiry of old replies deletes recent ones
 
-**Found by** the independent tester of retained replies. After a producer had sent batches for 10 minutes, retries of recent
+**Found by** the independent audit of retained replies. After a producer had sent batches for 10 minutes, retries of recent
 batches got status 200 without their replies.
 
 **Cause.** `InputResultRows.deleteSettledResults` deleted up to the settled position. HTTP-F7's fix introduced the released

@@ -1,6 +1,6 @@
 # REPLIES-F2: no leader was elected with a slow voter
 
-**Found by** the independent tester of retained replies. One of three nodes had fsyncs of 700 ms. When another stopped, partitions
+**Found by** the independent audit of retained replies. One of three nodes had fsyncs of 700 ms. When another stopped, partitions
 stayed without a leader. Since K4's fix a write takes three fsyncs, and 200 ms caused outages that the previous release did not have.
 
 **Cause.** A candidate expects a voter's write to take as long as its own. It timed out and started a pre-vote, which the slow voter

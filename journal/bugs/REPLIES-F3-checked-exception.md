@@ -1,6 +1,6 @@
 # REPLIES-F3: checked exceptions of callbacks are not caught
 
-**Found by** the independent tester of retained replies. A header supplier threw an undeclared `IOException`, with the effect of ARCHIVE-F7.
+**Found by** the independent audit of retained replies. A header supplier threw an undeclared `IOException`, with the effect of ARCHIVE-F7.
 From an event codec, it paused the key instead of making a dead letter.
 
 **Cause.** `HttpServiceClient.startAttempt` caught only `RuntimeException` and `Error`, and `InvocationContext.decodeEvent`

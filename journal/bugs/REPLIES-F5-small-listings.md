@@ -1,6 +1,6 @@
 # REPLIES-F5: stalled readers delayed small fetches and listings
 
-**Found by** the independent tester of retained replies. While HTTP readers of a large map stalled, small fetches and listings
+**Found by** the independent audit of retained replies. While HTTP readers of a large map stalled, small fetches and listings
 failed. This is a remainder of K16.
 
 **Cause.** `KeyReadReserve` covered only the reads of keys and map entries. Other reads were refused, whatever their

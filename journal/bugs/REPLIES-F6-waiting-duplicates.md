@@ -1,6 +1,6 @@
 # REPLIES-F6: a retried batch omitted the events that still wait
 
-**Found by** the independent tester of retained replies. In a retry, a waiting or purged duplicate looked like one that was
+**Found by** the independent audit of retained replies. In a retry, a waiting or purged duplicate looked like one that was
 processed without a reply. This is a remainder of HTTP-F7.
 
 **Cause.** `InputResultRows.listReplies` selected only the rows with a reply. That also hid discarded dead letters.

@@ -1,6 +1,6 @@
 # RESTORE-L1: a restored invocation repeated a lost call as if it were new
 
-**Found by** an independent tester, as a lead from reading, and reproduced in the simulator. A dead letter or a paused invocation was
+**Found by** an independent audit, as a lead from reading, and reproduced in the simulator. A dead letter or a paused invocation was
 in a backup, made a call afterwards, and made it again after the restore. The service refused the duplicate while it processed the first
 attempt, and that refusal was journaled at once. An at-most-once service got the call twice.
 

@@ -1,6 +1,6 @@
 # RUNBOOK-F1: a procedure left the control group without a leader
 
-- **Found by** the independent tester of the runbook. After the third row of "Two histories", the partitions served, but the control group had no
+- **Found by** the independent audit of the runbook. After the third row of "Two histories", the partitions served, but the control group had no
   leader. The advice of `status`, `force-recover` on one of its nodes, also recovered the partitions again, and 370 effects were missing.
 - **Cause:** the row can empty every replica of the control group, and the node with the copy has deleted its own as superseded. `WaitReasons` gave
   the control group the advice for partitions, although `force-recover` cannot be limited to one group and polls no lost node.

@@ -1,6 +1,6 @@
 # RUNBOOK-S1 to S12: the manual's signs and actions differed from the product
 
-- **Found by** the independent tester of the runbook, who followed each row on real nodes.
+- **Found by** the independent audit of the runbook, who followed each row on real nodes.
 - **Cause:** the rows omitted preconditions and last steps. No test executes them.
 - **Fix:** the text of `docs/operations.md`, `docs/cluster.md` and `docs/security.md`. No code changed, so there is no new test.
 
@@ -15,8 +15,8 @@
 | S8 | A node with its original directory exits, although its partition has moved | `HistoryGuard.hasMissedRecovery` exempts only copies |
 | S9 | Repeating the same recovery recovers nothing, or the discarded history | `ForcedRecovery` changes only the node on which it runs |
 | S10 | A recovery fences a consumer that has lost nothing | `Subscriptions.getClaimedOutput` |
-| S11 | The rotation gave no command that creates an authority | The tester rotated to the `authority/` of a second `init` |
+| S11 | The rotation gave no command that creates an authority | The audit rotated to the `authority/` of a second `init` |
 | S12 | `dockslip_circuit_open` was 0 after 340 failures | `ServiceLimiter.isCircuitOpen` |
 
-S12 breaks no promise. Since `3f50a6f`, `docs/observability.md` defines the metric as 1 after `maxConcurrency` consecutive failures, and the tester's
+S12 breaks no promise. Since `3f50a6f`, `docs/observability.md` defines the metric as 1 after `maxConcurrency` consecutive failures, and the audit's
 service had the default of 1,024.

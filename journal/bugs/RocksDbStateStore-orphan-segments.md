@@ -1,6 +1,6 @@
 # A failed checkpoint keeps a full disk full
 
-**Found by** an independent tester, by reading the code, without a reproduction on a real node.
+**Found by** an independent audit, by reading the code, without a reproduction on a real node.
 
 **Cause.** Its segment files were deleted only by the next opening, after steps that need space themselves.
 

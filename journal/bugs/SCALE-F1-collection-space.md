@@ -1,6 +1,6 @@
 # SCALE-F1: deleting keys filled the disk
 
-**Found by** the independent tester of large clusters. After 60% of a large partition's keys were deleted, all replicas
+**Found by** the independent audit of large clusters. After 60% of a large partition's keys were deleted, all replicas
 exited with `No space left on device`, and again at each restart.
 
 **Cause.** One checkpoint copied the live rows of every sparse segment, and freed the sources only afterwards. Tombstones are

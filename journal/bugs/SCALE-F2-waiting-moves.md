@@ -1,6 +1,6 @@
 # SCALE-F2: one low disk blocked the rebuild of another copyset
 
-**Found by** the independent tester of large clusters: 7 of a dead node's 12 replicas were not rebuilt, with ten healthy nodes.
+**Found by** the independent audit of large clusters: 7 of a dead node's 12 replicas were not rebuilt, with ten healthy nodes.
 
 **Cause.** A working replica is removed only while all others are in sync, which one with a low disk never is. Moves in which
 that replica stays therefore never ended, and held the two slots of their receivers.

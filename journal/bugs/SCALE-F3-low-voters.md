@@ -1,6 +1,6 @@
 # SCALE-F3: low disks were counted over voters and learners together
 
-**Found by** the independent tester of large clusters. Three low learners blocked the input of three healthy voters. Two low voters
+**Found by** the independent audit of large clusters. Three low learners blocked the input of three healthy voters. Two low voters
 of three became a tolerated minority once two learners were added, filled their disks, and left the partition without a quorum.
 
 **Cause.** `ShortageReports` compared the low nodes with all replicas of the placement.

@@ -1,6 +1,6 @@
 # SCALE-F4: followers with slow fsyncs were rarely in sync
 
-**Found by** the independent tester of large clusters. With fsyncs of 200 ms, all partitions were under-replicated, and moves took
+**Found by** the independent audit of large clusters. With fsyncs of 200 ms, all partitions were under-replicated, and moves took
 3 to 10 times as long as before the fix for [K4](K4-damaged-last-write.md), which caused this.
 
 **Cause.** An entry had to be durable within 500 ms. It waits for up to two writes of the log, which had become six fsyncs.

@@ -1,6 +1,6 @@
 # SETTER-F4: default state of format 1 with an undetected conversion
 
-**Found by** the independent setter tester. A setter negated an amount, and the getter returned `Math.abs`. After the upgrade, -700 was committed as 700.
+**Found by** the independent setter audit. A setter negated an amount, and the getter returned `Math.abs`. After the upgrade, -700 was committed as 700.
 A stripped prefix and URL decoding behave alike. So did any converting class inside one that had gained an annotated getter that throws.
 
 **Cause.** That of [MIXED-F1](MIXED-F1-payloads-of-format-1.md). The check of [MIXED-F2](MIXED-F2-plain-state.md) pauses the key only if

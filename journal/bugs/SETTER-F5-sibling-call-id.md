@@ -1,6 +1,6 @@
 # SETTER-F5: a redrive kept an id that no request contained
 
-**Found by** the independent setter tester. A handler made two asynchronous calls, and passed the first one's id to a `call`. Its dead letter was
+**Found by** the independent setter audit. A handler made two asynchronous calls, and passed the first one's id to a `call`. Its dead letter was
 redriven before and after a restore. The service got `charge 2` and `charge 1` under the second call's id.
 
 **Cause.** [RECOVER-F4](RECOVER-F4-asynchronous-id-in-redrive.md)'s fix repeated a divergent run with all journaled ids. Its test had only one such call.

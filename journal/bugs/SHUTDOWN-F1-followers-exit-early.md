@@ -1,6 +1,6 @@
 # SHUTDOWN-F1: followers exit without waiting for the leader
 
-**Found by** the independent shutdown tester. When all nodes got SIGTERM during 1,000 calls with responses of 900 KB, the
+**Found by** the independent shutdown audit. When all nodes got SIGTERM during 1,000 calls with responses of 900 KB, the
 followers exited after 0.4 to 0.8 s. 325 calls ended as unknown and 430 were repeated, against CALL-12. No at-most-once request was
 repeated.
 

@@ -1,6 +1,6 @@
 # SHUTDOWN-F2: a handover abandons results if none has committed yet
 
-**Found by** the independent shutdown tester. With 200 responses of 900 KB and links of 15 MB/s, the leader handed over 2 s
+**Found by** the independent shutdown audit. With 200 responses of 900 KB and links of 15 MB/s, the leader handed over 2 s
 after the last response, and exited after 3.7 s of its 13 s. 83 calls ended as unknown and 109 were repeated, against CALL-12.
 
 **Cause.** `ServiceQueue.getRemainingAttemptNanos` counts uncommitted results only if their owner has committed one in

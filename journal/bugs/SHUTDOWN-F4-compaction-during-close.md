@@ -1,6 +1,6 @@
 # SHUTDOWN-F4: a compaction that starts as the store closes delays the exit
 
-**Found by** the independent shutdown tester. A node exited 23 s and 35 s after it had closed its links, against MEMBER-7. In
+**Found by** the independent shutdown audit. A node exited 23 s and 35 s after it had closed its links, against MEMBER-7. In
 the second run, thread dumps showed `abortAllCompactions`, while a compaction of 490 MB ran to its end, at 12 MB/s at first.
 
 **Cause, inferred from the rates.** The rate limiter has `autoTune`, and drops to a twentieth at the first request after an idle

@@ -11,6 +11,6 @@ messages of a removed node are ignored, so the hint never took effect. The node'
 **Rejected.** Forgetting every controller outside the control group: the hint can be newer than the node's placement.
 
 **Test.** `ClusterMembershipTest.nodeThatHasMissedTheRemovalOfItsControllerReportsToTheNext` fails without the fix. The seed passes on `e8d22d81` with only this change.
-On real processes, an independent tester's paused node stayed dead in 2 of 2 runs without the fix, and in none with it.
+On real processes, an independent audit's paused node stayed dead in 2 of 2 runs without the fix, and in none with it.
 
 **Cost.** One look-up per report.

@@ -1,6 +1,6 @@
 # SOURCE-F1, SOURCE-F2: a source's stop, and its first new record
 
-**Found by** the independent tester, on real nodes and a real broker.
+**Found by** the independent audit, on real nodes and a real broker.
 
 **SOURCE-F1.** After SIGTERM of the connector, 21 of 200 timers fired as complete while the topic had unread records of up to 9 s.
 Closing a client unregistered it, which is true only for a client whose input ends with it. A client that has declared a source time

@@ -1,6 +1,6 @@
 # SOURCE-F3: complete firings after a source's pause
 
-**Found by** the independent tester: after SIGSTOP of the connector for 6 s, 3 of 400 firings were complete with unread records.
+**Found by** the independent audit: after SIGSTOP of the connector for 6 s, 3 of 400 firings were complete with unread records.
 
 **Cause.** "Caught up" has no time. The resumed client answered the partitions' queries before its source had fetched again.
 

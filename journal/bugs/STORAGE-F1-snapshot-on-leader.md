@@ -1,6 +1,6 @@
 # STORAGE-F1: a snapshot that finished installing on a leader lost processed inputs
 
-**Found by** the independent storage tester, and separately as
+**Found by** the independent storage audit, and separately as
 [HISTORY-F1](HISTORY-F1-snapshot-on-leader.md) and [RACES-F1](RACES-F1-queued-installation.md).
 
 **Symptom.** 100 counters that had replied 120 with `PROCESSED` later read 19. The node's next patches were

@@ -1,6 +1,6 @@
 # STORAGE-F2: a compaction fills a low disk
 
-**Found by** the independent storage tester: with 300 MB of map entries and 200 MiB free, all replicas filled their
+**Found by** the independent storage audit: with 300 MB of map entries and 200 MiB free, all replicas filled their
 disks and exited.
 
 **Cause.** A compaction needs space for its output until it ends, and nothing compared that with the free space.

@@ -1,6 +1,6 @@
 # STORAGE-F3: checkpoints are larger than the disk reserve
 
-**Found by** the independent storage tester: with the default `limits.dirty-state` of a 16 GiB heap, the checkpoints
+**Found by** the independent storage audit: with the default `limits.dirty-state` of a 16 GiB heap, the checkpoints
 at `limits.min-free-disk` filled the disk, and so did every restart.
 
 **Cause.** The rows in memory had no bound that depended on the disk.

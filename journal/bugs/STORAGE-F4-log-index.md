@@ -1,6 +1,6 @@
 # STORAGE-F4: the index of the log fills the heap
 
-**Found by** the independent storage tester: with a heap of 256 MiB and small events, a node ran out of heap after 6.1
+**Found by** the independent storage audit: with a heap of 256 MiB and small events, a node ran out of heap after 6.1
 million events, and again at its restart.
 
 **Cause.** Each retained entry takes up to 48 bytes of heap, and only bytes of disk limited the entries.

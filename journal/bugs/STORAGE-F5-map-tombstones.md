@@ -1,6 +1,6 @@
 # STORAGE-F5: every scan of a map passed all its removed entries
 
-**Found by** the independent storage tester.
+**Found by** the independent storage audit.
 
 **Symptom.** With 1,980,000 removed entries, reading the first one took 1.4 s under the partition's monitor. Beside 30 such reads,
 another key's timer was 30 s late.

@@ -1,6 +1,6 @@
 # STORAGE-F7: a full row index refuses the deletion of keys
 
-**Found by** the independent storage tester: 13,000 keys filled an index that was documented to hold 32,768, and an
+**Found by** the independent storage audit: 13,000 keys filled an index that was documented to hold 32,768, and an
 event that deletes a key was refused.
 
 **Cause.** The limit refused all input. The index also has one slot per row, and a key with a large value and a map

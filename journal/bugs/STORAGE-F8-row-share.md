@@ -1,6 +1,6 @@
 # STORAGE-F8: replicas keep their share of memory after scaling in
 
-**Found by** the independent storage tester: a node that went from 4 to 14 replicas without a restart ran out of heap.
+**Found by** the independent storage audit: a node that went from 4 to 14 replicas without a restart ran out of heap.
 
 **Cause.** A replica's share of `limits.dirty-state` was computed once, at its creation.
 

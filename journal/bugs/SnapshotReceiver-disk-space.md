@@ -1,6 +1,6 @@
 # A snapshot fills the disk of its receiver
 
-**Found by** an independent tester, by reading the code, without a reproduction on a real node.
+**Found by** an independent audit, by reading the code, without a reproduction on a real node.
 
 **Cause.** A receiver wrote every chunk, whatever space was left.
 

@@ -1,7 +1,7 @@
 # UPGRADE-F1, LEADS-F11: an open call used the service of another version
 
-Found by the independent upgrade tester. In a rolling deployment, 30 of 30 holds had a null amount, and 17 of
-60 shipments got a hold at two providers. The tester of the open leads saw `stop-call` succeed while an
+Found by the independent upgrade audit. In a rolling deployment, 30 of 30 holds had a null amount, and 17 of
+60 shipments got a hold at two providers. The audit of the open leads saw `stop-call` succeed while an
 attempt with an older, longer timeout was in flight.
 
 **Cause.** Only the handler was pinned to a version. The scheduler selected a service by name.

@@ -1,7 +1,7 @@
 # UPGRADE-F10, KAFKA-F3: replays that end before a journaled call
 
-Found by the independent upgrade tester. A new jar that threw before a journaled call let its key continue,
-and repeat the call under a new id. The Kafka tester found the converse: a redrive that omitted a refused call
+Found by the independent upgrade audit. A new jar that threw before a journaled call let its key continue,
+and repeat the call under a new id. The Kafka audit found the converse: a redrive that omitted a refused call
 paused its key.
 
 **Cause.** Only a normal return was compared with the journal, and without regard to whether a call had taken

@@ -1,6 +1,6 @@
 # UPGRADE-F11: one HTTP listing stopped a node
 
-Found by the independent upgrade tester. `GET /v1/open-calls?limit=10000` over 6,000 calls of 100 KB exhausted
+Found by the independent upgrade audit. `GET /v1/open-calls?limit=10000` over 6,000 calls of 100 KB exhausted
 a heap of 1 GiB.
 
 **Cause.** Pages were bounded, but the node collected all of them.

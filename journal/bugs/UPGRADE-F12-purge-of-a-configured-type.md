@@ -1,6 +1,6 @@
 # UPGRADE-F12: `key purge-type` deleted a type that a node had
 
-Found by the independent upgrade tester. A rollback had restored the type on a node that led no partition, and
+Found by the independent upgrade audit. A rollback had restored the type on a node that led no partition, and
 the purge deleted 100 of 100 keys.
 
 **Cause.** Only leaders checked their jars.

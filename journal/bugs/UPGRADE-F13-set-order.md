@@ -1,6 +1,6 @@
 # UPGRADE-F13: the upgrade changed the order of a set within an open invocation
 
-**Found by** the independent upgrade tester. A handler stored a set, read it back and called once per element. After the upgrade from
+**Found by** the independent upgrade audit. A handler stored a set, read it back and called once per element. After the upgrade from
 format 1, 17 of 20 keys paused as nondeterministic.
 
 **Cause.** Format 1 read the set as a `HashSet`. The replay's own write is packed, and comes back sorted.

@@ -1,6 +1,6 @@
 # UPGRADE-F15: an Error in a migration created dead letters
 
-Found by the independent upgrade tester. A migration whose class failed to initialize sent events to the dead
+Found by the independent upgrade audit. A migration whose class failed to initialize sent events to the dead
 letters.
 
 **Cause.** `StateViews` caught only `RuntimeException`.

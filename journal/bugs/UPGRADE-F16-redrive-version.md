@@ -1,6 +1,6 @@
 # UPGRADE-F16: a redrive ran the failing version
 
-Found by the independent upgrade tester. An invocation that was skipped during its retries ran the old jar
+Found by the independent upgrade audit. An invocation that was skipped during its retries ran the old jar
 again when redriven.
 
 **Cause.** Only a pause or a dead letter released the version pin.

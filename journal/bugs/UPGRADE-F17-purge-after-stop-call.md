@@ -1,6 +1,6 @@
 # UPGRADE-F17: `key purge-inbox` refused a key that a stopped call had paused
 
-Found by the independent upgrade tester. The key was listed as paused, but the command asked to pause it.
+Found by the independent upgrade audit. The key was listed as paused, but the command asked to pause it.
 
 **Cause.** It tested only one of the two causes of a pause.
 

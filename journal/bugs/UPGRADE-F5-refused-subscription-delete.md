@@ -1,6 +1,6 @@
 # UPGRADE-F5: a refused `subscription delete` deleted emits
 
-Found by the independent upgrade tester. During a rollout the command was refused, and 190 of 600 unread emits
+Found by the independent upgrade audit. During a rollout the command was refused, and 190 of 600 unread emits
 were gone.
 
 **Cause.** Each partition ran the deletion by itself, and each leader checked only its own application.

@@ -1,6 +1,6 @@
 # UPGRADE-F6: calls of format 1 were missing from lists
 
-Found by the independent upgrade tester. After an upgrade with 6,000 open calls, the listing had 2,048 to
+Found by the independent upgrade audit. After an upgrade with 6,000 open calls, the listing had 2,048 to
 3,660, and `stop-call` did not find the others.
 
 **Cause.** Such a call gets its index row and start time only in a window. The listing assumed that start

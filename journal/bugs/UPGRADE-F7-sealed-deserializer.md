@@ -1,6 +1,6 @@
 # UPGRADE-F7: a sealed field with its own deserializer became unreadable
 
-**Found by** the independent upgrade tester. After the upgrade, 20 of 20 keys paused with "missing type id
+**Found by** the independent upgrade audit. After the upgrade, 20 of 20 keys paused with "missing type id
 property".
 
 **Cause.** The implicit `@type` considered the class's annotations, and not the property's.

@@ -1,6 +1,6 @@
 # UPGRADE-F8: a resolved call left a false error
 
-Found by the independent upgrade tester. A key that a failure had paused named a call that was already
+Found by the independent upgrade audit. A key that a failure had paused named a call that was already
 resolved.
 
 **Cause.** An unresolved call overwrote the key's one error.

@@ -1,6 +1,6 @@
 # VALUES-F1: a changed class merged map keys, and wrapped numbers
 
-**Found by** the independent upgrade tester, as a lead. After two enum constants were merged with `@JsonAlias`, or string keys became
+**Found by** the independent upgrade audit, as a lead. After two enum constants were merged with `@JsonAlias`, or string keys became
 integers, a stored map lost an entry. Looking for the same kind showed that 200 became -56 in a field that was narrowed to a byte.
 
 **Cause.** Only sets were checked for merging, and only messages for overflows.

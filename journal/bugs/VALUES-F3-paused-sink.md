@@ -1,6 +1,6 @@
 # VALUES-F3: a sink that was paused during its start superseded its successor
 
-**Found by** the independent connector tester, by reading. No record was lost or repeated, but the wrong process ended.
+**Found by** the independent connector audit, by reading. No record was lost or repeated, but the wrong process ended.
 
 **Cause.** An instance that has not committed knows a successor only by its [announcement](CONNECT-F4-sink-takeover.md), and
 searched only the last 8,192 offsets. A busy successor soon passes that many.

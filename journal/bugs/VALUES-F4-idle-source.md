@@ -1,6 +1,6 @@
 # VALUES-F4: an idle source did not notice a restore
 
-**Found by** the independent connector tester, by reading. The records that a restore had lost were resent only after the topic's next record.
+**Found by** the independent connector audit, by reading. The records that a restore had lost were resent only after the topic's next record.
 
 **Cause.** A restore fences the source's producers, but an idle producer sends no request.
 

@@ -1,6 +1,6 @@
 # VERIFY-F1: a slow disk counted as stalled after the log was sealed on every commit
 
-**Found by** the independent tester of the fix for [K4](K4-damaged-last-write.md), which caused it. With fsyncs of
+**Found by** the independent audit of the fix for [K4](K4-damaged-last-write.md), which caused it. With fsyncs of
 500 ms on all nodes, events timed out.
 
 **Cause.** `DiskMonitor` reported a stall after one second without a durable write. A write now takes three fsyncs, so

@@ -1,6 +1,6 @@
 # WEAKER-2, LEADS-F5: an open call delayed the freight check-in
 
-**Found by.** The independent tester of earlier leads, and the review of the promises.
+**Found by.** The independent audit of earlier leads, and the review of the promises.
 
 **Symptom.** No check-in fired for 20 minutes behind declined holds.
 
