@@ -211,6 +211,13 @@ Any partition may use half of each budget, and the other half is reserved in equ
 | Senders of single events that wait for an outcome | 4 | they get `accepted` at once |
 | Cached producers, and timers that [wait for buffered input](../docs/guarantees.md#timers); runnable keys | 3 each | they are read from disk |
 
+## Disk space
+
+Rows in memory take at most half of the free disk space, so that their checkpoints fit. A compaction is
+aborted once it has used two thirds of the free space. Until there is more, its partition is read more slowly,
+and its deleted rows may keep their space. The space of deleted keys is freed by copying the rows beside them,
+in steps of at most a third of the free space.
+
 ## Journal reads
 
 A read waits for one commit. Meanwhile, separate threads read and decode each log entry that holds one
@@ -229,6 +236,16 @@ A record in the archive takes two ranged reads of the store, so a remote store's
 A partition serves 8 reads at once, and a node 32; the client retries the others.
 [An earlier version](../journal/earlier-figures.md#journal-reads) read 100 records from the log with a p99 of 21 to 38 ms under load.
 
+## Kafka sources
+
+A source position's token holds the topic's id, the first run's start offset, Kafka's leader epoch, a checksum of the last
+record and a digest of all. Every second, the source also commits that digest to the consumer group `dockslip/CLUSTER-ID/NAME`, for which
+it needs the `Read` permission. Kafka's tools show its lag there. A restore of Kafka rolls the group back with the topic. So at each start and
+after each new connection, the source reads again its last record and all that the group does not cover, and stops if they have changed.
+
 ## Kafka sinks
+
+An instance whose commit takes over 5 s leaves the subscription until Kafka answers, so that a successor gets all partitions. The check for markers asks
+each partition's current leader, also while a former one is cut off from Kafka's controller and still answers.
 
 If a connection closes while a transaction ends, the sink starts a new producer epoch, so that a delayed request cannot end a later transaction.
