@@ -80,7 +80,8 @@ public final class RaftNode {
   /** Processes a message from another replica. */
   public void handleMessage(long now, int senderId, Message message) {
     context.timer.advanceTo(now);
-    if (message instanceof VoteRequest request && !isOpenTo(request)) {
+    if (message instanceof VoteRequest request
+        && (!isOpenTo(request) || awaitsPreferredLeader(senderId, request))) {
       if (request.kind() == VoteKind.PRE_VOTE) {
         ignoredPreVote = new IgnoredRequest(senderId, request);
       }
@@ -439,6 +440,18 @@ public final class RaftNode {
     return !context.getHardState().recovering()
         && (request.kind() == VoteKind.TRANSFER
             || (!isLeader() && (!context.timer.isSticky() || context.permitsEarlyElection())));
+  }
+
+  /**
+   * After a start of all nodes, the timers of the first one have long expired. It would win every
+   * election, and then replay every log while clients wait.
+   */
+  private boolean awaitsPreferredLeader(int senderId, VoteRequest request) {
+    return request.kind() == VoteKind.PRE_VOTE
+        && context.lastLeaderId == 0
+        && context.preferredLeaderId != 0
+        && senderId != context.preferredLeaderId
+        && context.timer.getRunningTime() < Timeouts.MIN_ELECTION + Timeouts.ELECTION_PENALTY;
   }
 
   private static boolean isTermHypothetical(Message message) {

@@ -33,6 +33,24 @@ final class ElectionTest extends GroupScenario {
   }
 
   @Test
+  void preferredLeaderWinsAlthoughAnotherNodeHasRestartedEarlier() {
+    SimulatedNode preferred = startGroup(new SimulatedGroup(1, 3, 3, 2));
+    List<SimulatedNode> followers = getFollowers();
+    group.runFor(200);
+    preferred.crash();
+    followers.forEach(SimulatedNode::crash);
+    followers.getFirst().start();
+    group.runFor(2_000);
+
+    followers.getLast().start();
+    group.runFor(100);
+    preferred.start();
+    group.runUntil("there is a leader", 1_000, () -> group.findLeader().isPresent());
+
+    assertThat(preferred.isLeader()).isTrue();
+  }
+
+  @Test
   void laggingReplicaIsNotPreferred() {
     SimulatedNode preferred = startGroup(new SimulatedGroup(1, 3, 3, 2));
     preferred.crash();
