@@ -53,7 +53,6 @@ public final class Partition implements ReplicaListener {
   /** Leaves the worker time to load the rows and run the batches before the release. */
   private static final long POST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -105,7 +104,6 @@ public final class Partition implements ReplicaListener {
   private final LogScanner logScanner;
   private final AncestorLogs ancestorLogs;
   private final MemoryAccount requestMemory;
-  private final CheckpointTimer checkpointTimer;
   private List<PartitionEngine.Arrival> unpostedRequests = new ArrayList<>();
   private long unpostedBytes;
   private long lastPostNanos;
@@ -151,7 +149,6 @@ public final class Partition implements ReplicaListener {
     staleLeaderEndNanos = nextReclamationNanos;
     lastPostNanos = nextReclamationNanos - POST_INTERVAL_NANOS;
     maxDirtyBytes = services.maxDirtyBytes();
-    checkpointTimer = new CheckpointTimer(lastActiveNanos, getCheckpointPhase());
     engine = new PartitionEngine(this, services);
   }
 
@@ -267,7 +264,6 @@ public final class Partition implements ReplicaListener {
     if (isReady() && servedTerm == replica.getTerm() && nowNanos - staleLeaderEndNanos >= 0) {
       leaderSeenNanos = nowNanos;
     }
-    requestCheckpointIfDue(nowNanos);
     CallDrain drain = splitDrain;
     if (drain != null) {
       drain.advance(nowNanos, /* isShutdown= */ false);
@@ -381,7 +377,6 @@ public final class Partition implements ReplicaListener {
     if (replayStartNanos == null) {
       replayStartNanos = services.environment().eventLoop().getNanoTime();
     }
-    checkpointTimer.onCommitted(entries);
     engine.post(() -> engine.applyEntries(entries));
     // A commit may advance the release.
     postRequests();
@@ -536,23 +531,6 @@ public final class Partition implements ReplicaListener {
   /** Returns a time up to which every request and pause has been posted. Thread-safe. */
   long getLastActiveNanos() {
     return lastActiveNanos;
-  }
-
-  /** Returns a number from 0 to 1. Multiples of the golden ratio spread evenly, however many. */
-  double getCheckpointPhase() {
-    return (3L * id + services.nodeId()) * GOLDEN_RATIO % 1;
-  }
-
-  private void requestCheckpointIfDue(long nowNanos) {
-    if (store != null) {
-      boolean isSaturated = services.backgroundBudget().isMostInputDelayed();
-      long index =
-          checkpointTimer.pollDueIndex(
-              nowNanos, store.getCheckpoint().index(), maxDirtyBytes, isSaturated);
-      if (index != 0) {
-        onCheckpointNeeded(index);
-      }
-    }
   }
 
   private void detectPause(long nowNanos) {

@@ -44,6 +44,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /** A request, and when it reached the node. */
   record Arrival(Caller caller, Request.ToPartition request, long nanos, int byteCount) {}
 
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A deferred entry is sealed this long before the node's next release of proposals. */
@@ -255,7 +256,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
               .formatted(partition.getId(), electedTerm));
     }
     releaseRows();
-    rows = new ReplicatedRows(store, maxDirtyBytes, partition.getCheckpointPhase(), this);
+    // Multiples of the golden ratio spread evenly, however many there are.
+    double phase = (3L * partition.getId() + services.nodeId()) * GOLDEN_RATIO % 1;
+    rows = new ReplicatedRows(store, maxDirtyBytes, phase, this);
   }
 
   void setMaxDirtyBytes(long byteCount) {
