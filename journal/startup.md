@@ -150,7 +150,7 @@ Four traps were in the runtime. A training cannot cover an application's classes
 | AOT cache of classes | No method profiles. The same validation, and a much shorter training. It starts two minutes after the node, and does not pause. There is no `create-cache` |
 | Segment summaries | The same rule. Segments below 4 MiB have none, so only `SegmentSummaryTest` and real processes cover them |
 | `log.max-replay` | 2 GiB instead of 1, which changes nothing at the default retention |
-| The heap | `madvise(MADV_POPULATE_WRITE)` on up to four threads instead of atomic additions. It cannot harm a wrongly chosen address, and needs Linux 5.14 |
+| The heap | At first `madvise(MADV_POPULATE_WRITE)` on up to four threads, and now [atomic additions again](#what-we-removed) |
 | Inlining limits | Gone, together with G1's adaptive marking threshold |
 
 **JVM options.** `fleet` at saturation with 2 million keys, three alternating runs on a quiet machine, `27c4b96a`
@@ -266,3 +266,80 @@ and the timers and the input had caught up after 60 s. A new producer had a p99 
 Each node replayed all twelve replicas at once, although clients wait only for the four that it leads. Followers now wait while a leader on their node replays, and makes
 progress. **That has shown no gain.** One run of `b3e832e7`, on another machine, had its first acknowledgement only after 17.5 s, which we did not trace. Its timers caught up after 47 s, and the
 new producer had 3.0 s, but its generator held back 6.1 million events. The change cannot shorten the catch-up, and it leaves cores idle on a node with fewer leaders than threads.
+
+## Where the time goes
+
+`experiments/restart-timeline/timeline.py` samples each thread's CPU time and its wait for a core, and reads the nodes' logs. These are single runs of `fleet` with 1 million keys at
+150,000 events/s, with three nodes on 8 cores, at `1e43a884`. The machine had no other work, but its host withheld 0.4 to 0.9 cores on average. That commit has the periodic
+checkpoints that we [took back](#periodic-checkpoints). Times are seconds from the start of the process.
+
+| | one node, `--warm-up 25 --kill-at 35`, the better of two runs | all nodes, `--warm-up 5 --kill-at 12 --outage 30 --timer-burst 2000000` |
+| --- | --- | --- |
+| Measured | ready at **8.6** | first acknowledgement at **15.7**; caught up at **66** |
+| The limit | 3.0 | 3.2; 26 |
+| Listens | 3.5 | 3.3 to 3.4 |
+| Elected | | 3.7 to 4.8; two partitions moved later |
+| Replayed: half of the replicas, 90%, the last | 7.7, 8.5, 8.5 | 10.4, 14.5, 14.8 |
+| A node's CPU seconds until it listens | 7.2: compilers 3.4, main thread 1.7, heap 0.6 | 8.1: compilers 4.0, main thread 1.9, heap 0.6 |
+| From then to the end of its replay | 21.4: applying 6.1, row reads 3.1, log 1.5, compilers 7.0, built-in warm-up 1.4 | 25.5: applying 7.4, row reads 3.3, log 0.9, compilers 10.2, event loop 1.4 |
+| The workers' wait for a core in that time | 16.2, against 6.1 of computing | 36.9, against 7.4 |
+| The next 20 s | 44.3, of which the optimizing compiler has 18.3 | 51.7, of which it has 19.8 |
+
+**The limits** assume compiled code and all 8 cores. They add the main thread's serial time to the replay's CPU time divided by 8; after an outage, only the leaders' third of it counts.
+The catch-up adds 33 s of input, at the 221,000 events/s that a warm cluster has to spare, and leaves out the timers. The generator held back 7.8 million events, so the 66 s are optimistic.
+
+**The nodes compute or wait for a core.** During the common replay they used 7.3 of the 8. Sending is part of the event loop's time. We did not measure waits for the disk, since the files were in the page cache.
+The replicas finish together, because they share the workers; after an outage the last ones are followers, which start late on purpose. We did not trace why the first acknowledgement came only after those.
+
+### What we removed
+
+We found these in the logs and profiles of restarts on a busy machine. Only the last table row has a figure for all of them; none was timed alone on a quiet one.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| `madvise` held the lock of the address space while the host supplied each page | The main thread got 0.03 to 0.24 cores for 7 s, and the node listened after 10 s | One thread adds 0 to each page, which locks only that mapping. `GC.heap_info` gives the exact range. With the same slow pages, the main thread kept 0.5 cores |
+| The node waited for the built-in warm-up before it listened | About 1 s after the main thread had finished | Only the readiness waits |
+| Clients resent everything at each poll to a leader that still replayed | The cold event loops did little but decode and refuse batches, and leaders stepped down 0.6 to 0.7 s after their election | The client waits for that leader's announcement, for up to 1 s |
+| **A replay after a checkpoint counted as finished at its first tick** | 2,655 entries were "replayed" in 0.1 s. Such a follower looked healthy, so leaders that still replayed handed over to it. It did not yield to leaders either | The replay ends at the first commit index that was known to be current, and counts as lag until then |
+| The first node's election timers had long expired | A node that listened 0.8 s early won all 12 elections | For its first 750 ms, a replica without a leader ignores the pre-votes of all but the preferred one |
+| All but the last | `timer-storm` had its first acknowledgement after 7.0 s, and after 7.4 and 7.1 s with the first and third change | 4.5 to 4.8 s in three runs. Two of them had one election per partition |
+
+The fourth is why replaying the leaders first had shown no gain. It also made some earlier readiness figures too low.
+
+### Periodic checkpoints
+
+`experiments/restart-timeline/periodic-checkpoints.patch` checkpoints each replica every 20 s, staggered, unless most input is delayed. It should cut the replay to a third at this rate, and cost a saturated node nothing.
+
+| commit | kill at, s | the host's withheld CPU seconds | ready, s | longest call-free latency at the kill, ms | afterwards, ms | p99 by window, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `8f080797`, before all changes | 35 | 255 | 26.0 | 671 | 1,906 | 291, 386, 1,241, 417 |
+| `1e43a884` | 35 | 116 | 15.3 | 306 | **10,098** | 1,764, 263, 9,093, 4,028 |
+| | 35 | 53 | 8.6 | 507 | 698 | 80, 406, 414, 38 |
+| | 15 | 32 | 12.6 | 2,074, in an earlier backlog | **5,242** | 2,996, 3,617, 1,358 |
+
+Two runs had backlogs of seconds, both before the kill and during the replay. The lower `log.max-replay` had shown the same, also in two of three runs. We have no logs of either, and the hosts differ too much
+to prove a cause or a gain. A run at 110,000 events/s on a busy machine had no latency above 482 ms. One flaw is known: checkpoints that a saturation has postponed all start when it ends. We took the change back, because it also affects a cluster without any restart.
+
+### The compiler
+
+The optimizing compiler takes 23 to 45 CPU seconds per node and start, more than the replay. `-XX:+LogCompilation` showed 2,450 compilations per node and a flat profile: 130 of them took 60% of the time.
+
+| option | the three nodes' CPU seconds in that compiler, in a run of 60,000 keys | verdict |
+| --- | --- | --- |
+| The defaults | 68 | |
+| No unrolling, unswitching or peeling, and five loop passes | 76 | No gain |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 43 | Such limits cost [up to 17%](hot-key-throughput.md) for good |
+| No inlining of the 20 methods whose copies are largest | Not run; about a fifth fewer bytecodes by the log | Too little for a list of names that must follow the code |
+| Three compiler threads | See [the storm](timer-storm.md#after-the-restarts-fixes) | No clear gain |
+
+### What stands in the way
+
+| required | measured | obstacle |
+| --- | --- | --- |
+| A failover within 300 ms | 306 and 507 ms | Linux frees a killed process's memory before it closes its sockets: 106 to 130 ms for an idle JVM of 4.5 GiB, in four tries on a busy machine. The elections take 17 to 39 ms more. The rest is the resend to two nodes without spare cores. Seconds without a fault already have 115 to 300 ms |
+| A later p99 of 100 ms | 414 ms at best | The restart needs 29 CPU seconds until it is ready, and 18 more for the compiler, on cores that live input nearly fills. The leadership ramp therefore stays |
+| Ready within 6 s | 8.6 to 15.3 s | The same 29 CPU seconds, of which the node gets 2 to 4.3 per second |
+| After an outage: 6 s, 45 s and a p99 of 250 ms | 15.7 s, 66 s and 16 s | The three nodes need 100 CPU seconds to the end of the replay, and 60 more for the compiler. That is 20 s of all 8 cores |
+| A p99 of 250 ms after a preload, on two cores per node | **58 ms**, which meets it, in one run | |
+
+Storing compiled code, which the JDK's cache cannot do yet, would remove about 40% of that time. Next would be checkpoints that are cheap enough to be frequent.

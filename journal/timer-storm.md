@@ -182,3 +182,19 @@ The first run drained in 23.1 s from readiness, against the limit of 20. The sec
   the page cache. Rows are no longer sorted by key, so it would need reads that are sorted and merged by file offset. It should matter more after a power loss.
 - **A higher floor is not on main.** The cores were saturated, so it took them from the resend, which fell from about 95,000 to 45,000 inputs/s and ended 15 s later. That
   run also had only two nodes for its first 6 s.
+
+## After the restart's fixes
+
+Single runs with [those fixes](startup.md#what-we-removed) and the periodic checkpoints, on 16 cores of which other work took about a third. The nodes' threads waited for a core two to three times as long as they ran.
+
+| seed | build | first acknowledgement, s | drain, s | resend, s | live p99, ms | p99 of the new producer, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4101 | Only the fixes of the heap and the client; profiled | **7.4** | **29.0** | **28.3** | 49 | **843** |
+| 4102 | The same, not profiled | **7.1** | **31.4** | **32.4** | 46 | **655** |
+| 4105 | All but that of the elections | 4.5 | **23.6** | 17.9 | 67 | **456** |
+| 4103 | The same with three compiler threads instead of 12 | 4.6 | **33.2** | **29.2** | 83 | **476** |
+| 4104 | Also with `FreqInlineSize=100` and `InlineSmallCode=1000` | 4.8 | **23.5** | 10.5 | 82 | **352** |
+
+The other work varied between the runs, so the last two rows prove nothing about their options. In the first 10 s after the replay of 4105, a node spent 20 CPU seconds in the optimizing compiler, 10 in its workers and 1 on row reads.
+In the next 10 s it spent 9, 12 and 3. **Reading in storage order could thus save under a tenth,** and is still not built. The drain reaches 145,000 firings a second only once the compiler has finished. The new producer's input
+queues behind the resend, whose credit aims at 100 ms; letting it pass would change the order on which `QueuedArrivals` rests.
