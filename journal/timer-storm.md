@@ -194,7 +194,8 @@ Single runs with [those fixes](startup.md#what-we-removed) and the periodic chec
 | 4105 | All but that of the elections | 4.5 | **23.6** | 17.9 | 67 | **456** |
 | 4103 | The same with three compiler threads instead of 12 | 4.6 | **33.2** | **29.2** | 83 | **476** |
 | 4104 | Also with `FreqInlineSize=100` and `InlineSmallCode=1000` | 4.8 | **23.5** | 10.5 | 82 | **352** |
+| 4106 | `67c835c4`: all fixes, default options, no periodic checkpoints | 5.1 | **21.0** | 14.9 | **109** | **463** |
 
-The other work varied between the runs, so the last two rows prove nothing about their options. In the first 10 s after the replay of 4105, a node spent 20 CPU seconds in the optimizing compiler, 10 in its workers and 1 on row reads.
+The other work varied between the runs, so 4103 and 4104 prove nothing about their options. In the first 10 s after the replay of 4105, a node spent 20 CPU seconds in the optimizing compiler, 10 in its workers and 1 on row reads.
 In the next 10 s it spent 9, 12 and 3. **Reading in storage order could thus save under a tenth,** and is still not built. The drain reaches 145,000 firings a second only once the compiler has finished. The new producer's input
 queues behind the resend, whose credit aims at 100 ms; letting it pass would change the order on which `QueuedArrivals` rests.
