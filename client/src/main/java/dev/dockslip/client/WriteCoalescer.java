@@ -10,14 +10,17 @@ import java.util.concurrent.TimeUnit;
  * cluster grow with its clients times its nodes, whatever the load.
  *
  * <p>Batches wait until they are a fixed share of the unanswered ones. By Little's law, that takes
- * the same share of the response time, so a fast node or a light load adds no delay. Frames keep
- * their order. See journal/million-events.md.
+ * the same share of the response time. A fast node or a light load adds no delay. Frames keep their
+ * order. See journal/million-events.md.
  */
 final class WriteCoalescer {
   static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** With fewer unanswered batches, the delay would slow callers that await each outcome. */
   static final int MIN_UNANSWERED_COUNT = 16;
+
+  /** With faster answers, the delay is noticeable and saves nothing (journal/replica-costs.md). */
+  static final long MIN_RESPONSE_NANOS = 3 * MAX_DELAY_NANOS;
 
   static final int WRITES_PER_RESPONSE_TIME = 4;
 
@@ -33,6 +36,14 @@ final class WriteCoalescer {
   /** Includes the waiting batches. */
   private int unansweredCount;
 
+  /** How long the node last took to answer as many batches as were unanswered. */
+  private long responseNanos;
+
+  private long sampleStartNanos;
+
+  /** The answers that end the current sample of {@link #responseNanos}. */
+  private int remainingSampleCount;
+
   WriteCoalescer(ClientLoop loop, Connection connection) {
     this.loop = loop;
     this.connection = connection;
@@ -47,7 +58,9 @@ final class WriteCoalescer {
   void sendBatch(byte[] frame) {
     waitingFrames.add(frame);
     waitingBytes += frame.length;
-    unansweredCount++;
+    if (++unansweredCount == 1) {
+      startSample();
+    }
     flushIfDue();
     if (waitingFrames.size() == 1) {
       long expectedCount = flushCount;
@@ -64,6 +77,10 @@ final class WriteCoalescer {
   /** Reports that a batch was answered or abandoned. */
   void onBatchEnded() {
     unansweredCount--;
+    if (--remainingSampleCount == 0) {
+      responseNanos = loop.getNanoTime() - sampleStartNanos;
+      startSample();
+    }
     flushIfDue();
   }
 
@@ -74,8 +91,14 @@ final class WriteCoalescer {
     flushCount++;
   }
 
+  private void startSample() {
+    sampleStartNanos = loop.getNanoTime();
+    remainingSampleCount = unansweredCount;
+  }
+
   private void flushIfDue() {
     if (unansweredCount < MIN_UNANSWERED_COUNT
+        || responseNanos < MIN_RESPONSE_NANOS
         || waitingFrames.size() * WRITES_PER_RESPONSE_TIME >= unansweredCount
         || waitingBytes >= MAX_WAITING_BYTES) {
       flushFrames();

@@ -19,9 +19,11 @@ class WriteCoalescerTest implements Connection {
 
   @Test
   void fewUnansweredBatchesAreNotDelayed() {
+    answerBatchAfter(WriteCoalescer.MIN_RESPONSE_NANOS);
     for (int round = 1; round <= 10; round++) {
       sendBatches(WriteCoalescer.MIN_UNANSWERED_COUNT - 1);
       assertThat(sentFrames).hasSize(round * (WriteCoalescer.MIN_UNANSWERED_COUNT - 1));
+      loop.advanceTime(Duration.ofNanos(WriteCoalescer.MIN_RESPONSE_NANOS));
       endBatches(WriteCoalescer.MIN_UNANSWERED_COUNT - 1);
     }
   }
@@ -35,6 +37,17 @@ class WriteCoalescerTest implements Connection {
     assertThat(sentFrames).isEmpty();
     sendBatches(1);
     assertThat(sentFrames).hasSize(count);
+  }
+
+  @Test
+  void batchesStopWaitingOnceTheNodeAnswersQuickly() {
+    fillLink();
+    loop.advanceTime(Duration.ofNanos(WriteCoalescer.MIN_RESPONSE_NANOS - 1));
+    endBatches(1);
+
+    sendBatches(1);
+
+    assertThat(sentFrames).hasSize(1);
   }
 
   @Test
@@ -81,7 +94,15 @@ class WriteCoalescerTest implements Connection {
   @Override
   public void close() {}
 
+  private void answerBatchAfter(long responseNanos) {
+    sendBatches(1);
+    loop.advanceTime(Duration.ofNanos(responseNanos));
+    endBatches(1);
+    sentFrames.clear();
+  }
+
   private void fillLink() {
+    answerBatchAfter(WriteCoalescer.MIN_RESPONSE_NANOS);
     sendBatches(BUSY_COUNT);
     writes.flushFrames();
     sentFrames.clear();
