@@ -14,6 +14,8 @@ import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
+import dev.dockslip.archive.restore.LaterErasures;
+import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
@@ -21,6 +23,7 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -199,7 +202,26 @@ final class ErasureTest extends KeySetScenario {
   }
 
   @Test
-  void restoreRepeatsTheErasureOfAStreamThatARecoveryHasEnded() {
+  void restoreFindsAnErasureInAStreamThatIsNotItsTimelinesLast() throws IOException {
+    partitionCount = 1;
+    startCluster();
+    processEvent(KEY, MARKER);
+    Instant cutTime = waitForCutTime();
+    eraseKey();
+    runFor(Duration.ofSeconds(12));
+    destroyCluster(/* nodeCount= */ 3);
+    RestorePlan plan = savePlan(new RestoreTarget(null, null, cutTime));
+    long timelineId = plan.source().id();
+    getArchive()
+        .getStream(timelineId, 0, /* recoveryId= */ 1)
+        .writeSegment(getArchive().getStream(timelineId, 0, /* recoveryId= */ 0).readLastSegment());
+
+    assertThat(new LaterErasures(plan, plan.partitions().getFirst(), getArchive()).getKeys())
+        .containsExactly(new KeyId(ITEMS.name(), KEY));
+  }
+
+  @Test
+  void restoreRepeatsTheErasureOfATimelineThatARecoveryHasEnded() {
     startCluster();
     processEvent(KEY, MARKER);
     Instant cutTime = waitForCutTime();
