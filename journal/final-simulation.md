@@ -37,3 +37,12 @@ the exemption's own measurement refused 2002852, and so found the bug.
 
 A change of the elections' timing made two recovery runs fail. Seed 35 showed that the refusal to replace a parent's old copy was too wide: a founder that lacks the child
 proves that its parent predates the split. In seed 185 an automatic split started between the plan and its application, so the command rightly asked to be repeated.
+
+## Seeds 2,020,001 to 2,022,500 of `81924922`
+
+That commit has the fixes above. Two seeds failed, both in `TimersTimely`, with timers up to 7.7 s late on a log that ran about 10 handlers per second.
+
+| seed | observation | class |
+| --- | --- | --- |
+| 2021945 | The timers waited for inputs that a client reported as buffered. The batch was not traced | Probably that of 2000630 |
+| 2021991 | The timer that we traced was overdue after a change of leader, and waited in the backlog | That of 2001233 |
