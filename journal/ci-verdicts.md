@@ -86,3 +86,9 @@ A whole run with fsyncs of 6 ms, at a load average of 130 to 280, ended a node o
 | The check for revoked tokens, added an hour earlier, kept all headers of a refused request | It keeps the token alone | 0 |
 
 The first fix applies to epoll. The JDK's selector, which other systems use, has no such limit.
+
+## A recovery that met its own lock
+
+At a load average of 220, `DataFormatTest` got `CONFLICT` from `recover`. Its cluster repeats the command while the nodes start, and the client sends each attempt to its first
+ready link. An attempt on one node locks the others for 4 s, even if its plan is outdated, so the next attempt on another node was refused. The refusal is documented and says to repeat
+the command, which `LocalCluster.startAndRecover` now does. The change of node is inferred from the code: that run's logs do not name the coordinators.

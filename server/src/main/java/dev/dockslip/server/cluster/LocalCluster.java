@@ -2,6 +2,7 @@ package dev.dockslip.server.cluster;
 
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.RecoveryOptions;
 import dev.dockslip.client.netty.NettyNetwork;
 import dev.dockslip.protocol.message.Response;
@@ -16,6 +17,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
@@ -131,7 +133,15 @@ public final class LocalCluster implements AutoCloseable {
             throw new IllegalStateException("the recovery is refused: " + plan.refusals());
           }
           LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-          plan = client.getClusterAdmin().recover(options, plan.id()).join();
+          try {
+            plan = client.getClusterAdmin().recover(options, plan.id()).join();
+          } catch (CompletionException failure) {
+            // An earlier attempt may have gone to another node, whose lock lasts for seconds.
+            if (!(failure.getCause() instanceof DockslipException refusal
+                && refusal.getReason() == DockslipException.Reason.CONFLICT)) {
+              throw failure;
+            }
+          }
         }
       }
       awaitReady(START_TIMEOUT);
