@@ -46,3 +46,14 @@ That commit has the fixes above. Two seeds failed, both in `TimersTimely`, with 
 | --- | --- | --- |
 | 2021945 | The timers waited for inputs that a client reported as buffered. The batch was not traced | Probably that of 2000630 |
 | 2021991 | The timer that we traced was overdue after a change of leader, and waited in the backlog | That of 2001233 |
+
+## Seeds from 5,000,001 of `81b1ca86`
+
+Two of the first 1,500 failed `TimersOrderedWithInputs`. Neither lost or repeated anything.
+
+| seed | cause | outcome |
+| --- | --- | --- |
+| 5000658 | A stalled connection delivered a client's registration 1 s after that of its new connection. The leader sent its query to the closed session, and a silent client with an unanswered query gets no other. So timers stopped waiting for a connected client | Fixed: a change of session abandons the unanswered queries, and the leader returns to a replaced session if the current one closes. Shown by a scripted test |
+| 5000850 | An instance submitted an event at 14.46 s, was told `NOT_APPLIED` and was killed. Its successor submitted the copy that ran at 17.32 s. The watermark of 16.85 s was given at 79.7 s, after the minute for which the dead client counts | The checker was wrong: it took the first submission's time. It now skips submissions that were not applied |
+
+**Wrong guesses.** The skipping of queued duplicates, the page for released hints, write coalescing and the wait for a replaying leader. The defect is older than all four.

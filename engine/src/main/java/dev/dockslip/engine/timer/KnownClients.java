@@ -77,6 +77,12 @@ public final class KnownClients {
     /** The unanswered queries, oldest first. */
     final ArrayDeque<Query> queries = new ArrayDeque<>(1);
 
+    /**
+     * The sessions that were open when {@link #session} replaced them, oldest first. A delayed
+     * request of an abandoned connection can arrive after those of the client's current one.
+     */
+    final ArrayDeque<Session> replacedSessions = new ArrayDeque<>(1);
+
     @Nullable Session session;
     long queryNanos;
 
@@ -168,8 +174,8 @@ public final class KnownClients {
 
   public void registerClient(Caller caller, Request.RegisterClient request) {
     if (request.isRegistered()) {
-      Client client = attachClient(request.clientId(), caller.session());
-      client.queries.clear();
+      Client client = getOrAddClient(request.clientId());
+      attachSession(client, caller.session());
       client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
     } else if (clientsById.remove(request.clientId()) != null) {
       context.journal().delete(createRowKey(request.clientId()));
@@ -179,8 +185,11 @@ public final class KnownClients {
 
   /** Takes the answer to a query. It also registers a client that was silent for too long. */
   public void handleReport(Caller caller, Request.ReportInputs report) {
-    Client client = attachClient(report.clientId(), caller.session());
+    Client client = getOrAddClient(report.clientId());
     Query query = removeAnsweredQuery(client, report.queryNanos());
+    if (!caller.session().equals(client.session)) {
+      attachSession(client, caller.session());
+    }
     if (query == null) {
       return;
     }
@@ -260,6 +269,11 @@ public final class KnownClients {
   public void sendQueries() {
     long spacingNanos = Math.min(clientsById.size() * QUERY_SPACING_NANOS, HEARTBEAT_NANOS);
     for (Client client : clientsById.values()) {
+      if (!client.replacedSessions.isEmpty()
+          && client.session != null
+          && !client.session.isOpen()) {
+        attachSession(client, client.replacedSessions.removeLast());
+      }
       Session session = client.session;
       long idleNanos = clock.getNanoTime() - client.queryNanos;
       boolean isPipelined = !client.queries.isEmpty();
@@ -372,7 +386,7 @@ public final class KnownClients {
     return clock.getTime() < header.watermarkHoldEndTime ? heldWatermark : Long.MAX_VALUE;
   }
 
-  private Client attachClient(long clientId, Session session) {
+  private Client getOrAddClient(long clientId) {
     Client client = clientsById.get(clientId);
     if (client == null) {
       if (clientsById.size() >= MAX_CLIENT_COUNT) {
@@ -385,8 +399,17 @@ public final class KnownClients {
       client = addClient(clientId);
       context.journal().insert(createRowKey(clientId), RowWriter.EMPTY_VALUE);
     }
-    client.session = session;
     return client;
+  }
+
+  /** Abandons the unanswered queries of {@code client}, and sends the next to {@code session}. */
+  private void attachSession(Client client, Session session) {
+    if (client.session != null) {
+      client.replacedSessions.add(client.session);
+    }
+    client.replacedSessions.removeIf(replaced -> replaced.equals(session) || !replaced.isOpen());
+    client.session = session;
+    client.queries.clear();
   }
 
   private void storeWait(Client client, long silentMillis) {

@@ -85,6 +85,23 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void clientIsStillQueriedAfterADelayedRegistrationOfItsAbandonedConnection() {
+    armTimers("idle");
+    RawConnection abandoned = connectToLeader();
+    RawConnection current = connectToLeader();
+    Request registration = new Request.RegisterClient(0, 42, /* isRegistered= */ true);
+    current.exchangeRequest(registration, Response.Done.class);
+    abandoned.exchangeRequest(registration, Response.Done.class);
+    runFor(Duration.ofMillis(100));
+    current.getNotifications().clear();
+
+    abandoned.close();
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(current.getNotifications()).hasAtLeastOneElementOfType(Response.InputQuery.class);
+  }
+
+  @Test
   void timerDoesNotWaitForQueuedDuplicates() {
     armTimers("batched", "single");
     RawConnection connection = connectToLeader();

@@ -82,6 +82,10 @@ final class RawConnection implements ConnectionListener {
     return notifications;
   }
 
+  void close() {
+    connection.close();
+  }
+
   boolean isClosed() {
     return isClosed;
   }

@@ -47,8 +47,9 @@ final class TimersOrderedWithInputs implements Checker {
   @Override
   public void check(CompletedRun run, Consumer<String> violations) {
     Map<Command, SubmittedEvent> submissions = new HashMap<>();
-    run.getHistory()
-        .submissions
+    // A submission that was not applied cannot be the copy that ran, so its time does not count.
+    run.getHistory().submissions.stream()
+        .filter(event -> event.getOutcome() != SubmittedEvent.Outcome.NOT_APPLIED)
         .forEach(event -> submissions.putIfAbsent(event.getCommand(), event));
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
       checkKey(run, keyHistory, submissions, violations);
