@@ -233,3 +233,7 @@ had leaders after 30 s, most input had caught up after about 75 s, and the last 
 - The nodes had no AOT cache yet, because its training had not finished beside the load.
 - There were 669 handovers, many between nodes that still replayed their logs.
 - The oldest timers stayed late for 45 s after most input had caught up. We suspect the texts' rate limit, whose permits expire in transit between overloaded nodes.
+
+## The final code
+
+**Questions for both sizes:** does the release hold the target for 300 s, and through a zone's loss and rebuild? Does it lose nothing on 60 nodes, and how soon does it catch up with an AOT cache?
