@@ -237,3 +237,34 @@ had leaders after 30 s, most input had caught up after about 75 s, and the last 
 ## The final code
 
 **Questions for both sizes:** does the release hold the target for 300 s, and through a zone's loss and rebuild? Does it lose nothing on 60 nodes, and how soon does it catch up with an AOT cache?
+
+Both ran at `81b1ca86`, on EPYCs of family 25. The 8-core machines were the least contended 26 of 36; the two-core ones were not selected.
+
+### Sixty nodes
+
+The run verified 44.5 million events, 1.6 million firings and every 20th key, through 10 s without power. The generators had two senders each.
+
+| from the nodes' start | half of the nodes | 90% | last |
+| --- | --- | --- | --- |
+| Listening, with the AOT cache | 6 s | 12 s | 17 s |
+| Caught up: no timer over 5 s late, and commits under 1 s | 99 s | 103 s | 109 s |
+
+The goal is 25 s. Three things stand in the way:
+
+- **CPU time.** Before the loss, a node spent 25% of its two cores computing and 42% sending, lost 12% to its host, and idled for 17%. While it caught up, it idled for 6%, and the cluster peaked at 400,000 events/s.
+  Most partitions took input again after 22 s, and most input had caught up after 60 s.
+- **One copyset** with a slow machine and a contended one had its backlog until the end. The same one had made the p99 2 to 8 s in the first 50 s of the measurement. The other windows before the loss had 215 to 367 ms.
+- **The texts' backlog.** Over 1,000 calls waited for a minute, while 220 to 430 were sent per second, against a limit of 800 and 200 new ones. That kept a timer late on nearly every node. No node warned of
+  expired permits, so our guess from the trial is doubtful; the pacing of backlogs on saturated nodes is the other candidate. We did not trace it.
+
+The generators were not free of blame for the p99: their hosts withheld up to 2.5 cores, and their round trips were 23 ms on average.
+
+### Twelve nodes
+
+The growth took 146 s. One node had lost 3 cores to its host by then, and led nothing for as long, as intended. `--grown-nodes` waits until all lead, so the run stood still until we replaced that machine.
+[The manual](../docs/performance.md#the-target-size) has the figures. The choice of machines did not last: during the 300 s, the nodes spent 32% computing, 20% sending and 2% on disk, lost 16% to their hosts, and idled for 31%.
+
+- **The hosts stand in the way.** Nodes 1 and 11 lost 2.7 and 3.9 cores on average, and each of three generators up to 3.5 or more. The two nodes led almost nothing, so the hold works. The six nodes of the other two copysets committed in 17 to 25 ms.
+- **A starved follower still costs its leader.** Node 10 took most of node 11's partitions and read 66 MB/s from its disk, probably to let that node catch up. Its commits took 79 ms, and up to a second in the windows whose p99 was over 5 s.
+  No partition moved to a healthy copyset, which is what this case needs.
+- The tunnels were not saturated: a node sent 61 MB/s on average, against 144 at 2,500,000 events/s.
