@@ -187,7 +187,7 @@ One starved node in a copyset is harmless: it led nothing, and a peer committed 
 
 | defect | outcome |
 | --- | --- |
-| A starved node led again after 10 s, because its input stopped waiting with its last partition | Its hold now lasts while a quarter of its time is stolen, unless that of most peers is too. Shown in the simulator only |
+| A starved node led again after 10 s, because its input stopped waiting with its last partition | Its hold now lasts while a quarter of its time is stolen, unless that of most peers is too. The final run shows it on machines |
 | Two slow nodes whose third replica was down passed their partitions back and forth: 3,022 elections in three minutes | A slow node no longer hands over to another. In the simulator, 19 elections in 2 s became none |
 | A copyset with two starved nodes, or with one and a zone down, keeps its partitions for minutes | Open. Moving a partition off it adds to its load, and waits for a minute of samples |
 
@@ -268,3 +268,10 @@ The growth took 146 s. One node had lost 3 cores to its host by then, and led no
 - **A starved follower still costs its leader.** Node 10 took most of node 11's partitions and read 66 MB/s from its disk, probably to let that node catch up. Its commits took 79 ms, and up to a second in the windows whose p99 was over 5 s.
   No partition moved to a healthy copyset, which is what this case needs.
 - The tunnels were not saturated: a node sent 61 MB/s on average, against 144 at 2,500,000 events/s.
+
+**Without a zone, the run missed the rate:** 645,875 events/s, with no violation among 557 million events. The zone was chosen before the run.
+
+- Node 1 was left with one peer. It lost 2.5 cores and led 8 partitions, with commits of 1.8 s, while that peer led 4 and had 5.4 idle cores. `SlowNodeDetector` acts only if *most* peers are faster, and one
+  of two is not most. **Comparing with the reachable peers is the next fix.** We saw this on the first cluster too, and blamed the hosts alone. It may not suffice, since each commit needs the starved node.
+- The other three copysets committed in 22 to 62 ms, and the cluster took about 900,000 events/s for 80 s. It then fell to 400,000, when the generators had reached their limit of events in flight.
+- The rebuild started 142 s after the failure, and had not lifted the rate by the end.
