@@ -143,6 +143,7 @@ under test.
 - [An independent attempt on the fixes of Kafka, clocks and store repair](audit-phase-1-fixes.md)
 - [The independent check of the redesigns](audit-redesigns.md)
 - [The independent check of splits, key sets and deployments](audit-phase-3.md)
+- [The independent check of the release](audit-phase-4.md)
 - [Independent test of values, positions and consumer handovers](audit-values.md)
 - [Bugs found](bugs.md)
 - [Checking the promises on real processes](chaos-testing.md)

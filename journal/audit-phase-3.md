@@ -68,7 +68,7 @@ In seed 303, the checker counted a cluster as healthy 22 s after a restart, but 
 timers were not traced one by one. Since then a restart ends when the nodes are ready. With faults this dense, the 5 s deadline applied to few firings, and in seeds 302, 305 and 306 to none.
 
 Seeds 309 to 311 started cold nodes at a load average of about 110. In 310 and 311, inputs waited for up to 13 s without any fault, and in 309 the receipts were similarly behind. The manual allows such a timer to wait for its key's earlier
-input, and another producer's later input to fire it, and the checker models neither. That fits these violations, but they were not traced one by one. Seed 405 repeats the case on quieter cores.
+input, and another producer's later input to fire it, and the checker models neither. That fits these violations, but they were not traced one by one until [the next check](audit-phase-4.md). Seed 405 repeats the case on quieter cores.
 
 The Kafka check with splits passed with seed 312 (63,775 events). Seed 311 reported missing texts, because the check still assumed that the freight example retries them; it now sends them at most once by default.
 

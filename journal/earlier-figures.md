@@ -260,6 +260,11 @@ from a second run. Their 5.3 and 3.3 million inputs had no violation, and the be
 | The hub's leader loses power and its disk | 432 ms, and 217 ms after its return | It voted again 11 s after its start |
 | All nodes lose power for 10 s, and 2 million timers become overdue | 20 to 35 s | The last timer fired 47 s after the nodes' start. Until then, partitions stalled for up to 16 s |
 
+`bin/chaos external` also ran alone. On three four-core nodes at commit `de264d1a`, a power loss of one node and then three of all nodes left no
+violation among 6,526,435 acknowledged inputs of the Java client. No partition was unavailable for over 9 s.
+The options were `--rate 30000 --duration 210 --seed 14001`. The nodes had a `log.retention` of 1 GiB and a
+`limits.dirty-state` of 24 MiB, so that each wrote about 2,860 segments.
+
 ### Capacity
 
 Keys and their ten timers are in proportion to the nodes. The rate rose in steps of 3,000 events/s per
@@ -294,3 +299,27 @@ On one-core nodes with a heap of 1.5 GB, at commit `5f90ad2`, 201 nodes carried 
 commit p50 of 27 ms and a p99 of 128 ms. While one lost power, the p99 was 108 ms and the slowest event
 took 880 ms. An idle node's process used 3.0% of its core at the median and 4.8% at most; after the load,
 four used 5% or more. Its whole machine, with the network's tunnels, was 11% busy, against 5% without it.
+
+## Full fault scenarios
+
+`bin/chaos SCENARIO --seed 21` at commit `a6348858` and 50,000 events/s, on 16 cores of a busy 32-vCPU AMD EPYC virtual machine. The nodes
+share their cores with the load and the recorder. That commit precedes the work classes, the early election and the row table.
+Sixteen scenarios finished, and none broke a promise. `poison` was stopped after 8 minutes. Three missed a limit on time:
+
+| Scenario | Result |
+| --- | --- |
+| `timers` | p99 lateness of 126 ms |
+| `service-outage` | live p99 of 147 ms |
+| `timer-storm` | with seed 4106 at `67c835c4`: drained in 21.0 s; live p99 of 109 ms; p99 of 463 ms for the new producer ([CHAOS-F2](../docs/known-issues.md)) |
+
+`slow-node --seed 3405`, on a later commit, recovered from its first three faults within 3 s. It took 10 s on the contended core, where the node was
+below [every threshold](../docs/cluster.md#slow-nodes), and its heaps grew by 335 MiB against a limit of 323.
+
+Earlier commits have failed on fewer or slower cores:
+
+- `interfaces` needs about 12 cores to catch up after a fault. On 8, or on 16 that a build shares, its
+  backlog outlasts the timeout of 90 s.
+- On 8 cores, `timer-storm`, `service-outage` and `rebalance` have missed their limits on time, with
+  a live p99 of up to 8.8 s in the storm.
+- After `disk` restarts every node, the cold JVMs catch up at about 2.3 times the load. On a machine
+  half as fast, the backlog can outlast the scenario's timeout of 90 s.
