@@ -1,11 +1,33 @@
 # Figures of earlier versions
 
-These figures were published for storage formats 1 and 2, each with the commit that it names. [Performance](../docs/performance.md) has the current ones.
+These figures were published for storage formats 1 and 2, and for a development build of format 4, each with the commit that it names. [Performance](../docs/performance.md) has the current ones.
 All runs had fsync and outside calls on, and were verified. The *reference set-up* is three nodes that share 8 cores. Figures in bold missed their goal at the time.
 
 ## The fleet workload
 
 4 million keys on the reference set-up, on otherwise idle 32-vCPU AMD EPYC virtual machines whose hosts were shared.
+
+### Format 4 at `a768dba9`
+
+```sh
+bin/bench --workload fleet --server-cores 0-7 --client-cores 8-15 --read-back-interval 2000 \
+  --rate max --nominal-rate 400000 --duration 45
+```
+
+Three alternating runs on one machine, whose vCPUs waited under 1 s for their host. The nominal rate of the release is 240,000.
+
+| measure | the release, `57d229ee` | `a768dba9` |
+| --- | --- | --- |
+| Events/s | 220,927; 230,957; 252,209 | 383,537; 413,284; 415,888 |
+| CPU per event, µs | 35.5; 34.0; 30.9 | 20.2; 18.5; 18.4 |
+| Commit p99, ms | 2,124; 1,286; 1,592 | 380; 277; 307 |
+| Disk bytes written per event | 1,498; 1,469; 1,522 | **1,112**; 1,097; **1,125** |
+| Peer bytes per event | 526; 524; 525 | 536; 537; 535 |
+| Highest resident memory of a node, GiB | 4.4; 4.4; 4.4 | 4.5; 4.5; 4.5 |
+| Events per firing | 28; 29; 31 | 29; 31; 31 |
+| Preload, s | 61; 57; 54 | 77; 64; 59 |
+
+The median rate is **1.8 times** the release's. The goals are twice that rate, and 1,100 disk bytes.
 
 ### Saturation
 
