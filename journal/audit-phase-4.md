@@ -1,7 +1,7 @@
 # The independent check of the release
 
 A model that wrote none of the audited code, apart from the one fix below, read each change, built directed cases, and ran the reproductions, the full fault scenarios and the
-history check. The machine's load average was 55 to 435 on 32 cores, so no result here is a measure of speed. The final product code is `047b6798`. It differs
+history check. The machine's load average was 55 to 435 on 32 cores, so no result here is a measure of speed. The last audited code is `047b6798`; [one fix of the client](final-simulation.md) followed it. It differs
 from `81b1ca86` in how a leader queries a client that has registered twice, and in a retry of `cluster up`.
 
 ## Finds

@@ -92,3 +92,11 @@ The first fix applies to epoll. The JDK's selector, which other systems use, has
 At a load average of 220, `DataFormatTest` got `CONFLICT` from `recover`. Its cluster repeats the command while the nodes start, and the client sends each attempt to its first
 ready link. An attempt on one node locks the others for 4 s, even if its plan is outdated, so the next attempt on another node was refused. The refusal is documented and says to repeat
 the command, which `LocalCluster.startAndRecover` now does. The change of node is inferred from the code: that run's logs do not name the coordinators.
+
+## Whole runs after these fixes
+
+| commit | conditions | time | result |
+| --- | --- | --- | --- |
+| `626656b6` | fsyncs of 6 ms, load average 110 to 280 | 2,726 s | **`StalledClientTest` failed**, as above; all else passed |
+| `a155dc5c` | fsyncs of 4 ms, and of 200 ms in 4% of the time; load average 60 to 220 | 2,406 s | passed |
+| `81b1ca86` | load average 115 to 220 | ended with the server's tests | **Two tests failed** on the recovery's lock, as above |

@@ -57,3 +57,30 @@ Two of the first 1,500 failed `TimersOrderedWithInputs`. Neither lost or repeate
 | 5000850 | An instance submitted an event at 14.46 s, was told `NOT_APPLIED` and was killed. Its successor submitted the copy that ran at 17.32 s. The watermark of 16.85 s was given at 79.7 s, after the minute for which the dead client counts | The checker was wrong: it took the first submission's time. It now skips submissions that were not applied |
 
 **Wrong guesses.** The skipping of queued duplicates, the page for released hints, write coalescing and the wait for a replaying leader. The defect is older than all four.
+
+## Seeds 5,100,001 to 5,114,500 of `047b6798`
+
+Seven failed, and none lost or repeated anything. The run was stopped there, short of the 50,000 that were planned.
+
+| seeds | checker | cause | outcome |
+| --- | --- | --- | --- |
+| 5107666 | `TimersOrderedWithInputs` | The client sent its answer to a former leader's query to the successor. That node took the other's clock for a sample, and so converted the client's times 203 ms too late: a watermark of 6.002 s covered an input of 5.802 s | **A wrong answer of the product.** Fixed: a client answers only the node that its route leads to (`RoutingTest`) |
+| 5101083, 5106833 | the same | The first instance was fenced and killed without an outcome, before its position was used. The checker took that submission's time, and not that of the copy that ran | The checker is wrong, and is not fixed |
+| 5111912 | `FailuresHaveCause` | After a refusal, retries alternated between two versions, as documented. The checker finds the script through an attempt of the call, and this call had none | Probably the checker; not fixed |
+| 5103375, 5107633, 5111287 | `TimersTimely` | A timer was 5.2, 5.6 and 18 s late | Not traced. Nor is 5000917 of `81b1ca86`, with 6 s |
+
+**Failed attempt.** We let a later submission replace an earlier one if its epoch was higher and its position unused when its partition opened it. Both seeds of the second row then passed, but
+seed 79 failed, apparently because the rule chose the later submission although the earlier copy had run. Skipping every submission with an unknown outcome would be weaker, since such a copy may have run.
+
+## Coverage of an earlier commit
+
+| Event in the seeds 1,300,001 to 1,310,000 of `e8d22d81` | Count |
+| --- | ---: |
+| Committed invocations | 6,078,973 |
+| Runs discarded with their leader's uncommitted entries | 12,203 |
+| Replays in another process than the previous run | 82,282 |
+| Calls, and repeated attempts | 1,856,351 and 30,193 |
+| Snapshots installed | 63,445 |
+| Recoveries from a damaged disk | 9,616 |
+| Producers and consumers fenced | 4,100 and 1,008 |
+| Reads checked | 2,904,596 |

@@ -183,8 +183,16 @@ final class InputReporter {
     state.hasDelay = true;
   }
 
-  void answerQuery(Response.InputQuery query) {
+  /**
+   * Answers only the node that the route leads to, because an answer repeats a time of the asking
+   * node's clock, and its receiver takes that for a sample. A change of the route registers the
+   * client again, which causes a new query.
+   */
+  void answerQuery(NodeLink link, Response.InputQuery query) {
     PartitionState state = getState(query.partition());
+    if (!state.route.isConnectedBy(link)) {
+      return;
+    }
     detectPause();
     // Read first: an input that the report misses has a later submit time.
     InputReport report = new InputReport(query, loop.getNanoTime());

@@ -97,6 +97,10 @@ final class Route {
     return leaderLink != null;
   }
 
+  boolean isConnectedBy(NodeLink link) {
+    return link.equals(leaderLink);
+  }
+
   void addObserver(Observer observer) {
     observers.add(observer);
   }

@@ -280,7 +280,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
         route.handleNotification(link, leader);
       }
     } else if (notification instanceof Response.InputQuery query) {
-      inputReporter.answerQuery(query);
+      inputReporter.answerQuery(link, query);
     } else if (notification instanceof Response.PlacementChanged change) {
       if (change.version() > announcedVersion) {
         announcedVersion = change.version();

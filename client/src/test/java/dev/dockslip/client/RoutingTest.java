@@ -50,6 +50,19 @@ class RoutingTest {
   }
 
   @Test
+  void answersNoInputQueryOfAFormerLeaderToItsSuccessor() {
+    cluster.getNode(3).sendNotification(cluster.electLeader(0, 3));
+    cluster.advanceMillis(100);
+
+    cluster.getNode(1).sendNotification(new Response.InputQuery(0, 111, 1000, List.of()));
+    cluster.getNode(3).sendNotification(new Response.InputQuery(0, 333, 1000, List.of()));
+
+    var report = cluster.takeRequest(Request.ReportInputs.class);
+    assertThat(report.nodeId()).isEqualTo(3);
+    assertThat(report.request().queryNanos()).isEqualTo(333);
+  }
+
+  @Test
   void asksALeaderAgainWhoseAnnouncementIsMissing() {
     var unused = requestStatus();
     takeStatusRequest(1).respond(new Response.Failure(ErrorCode.NOT_LEADER, "", 1, 0));
