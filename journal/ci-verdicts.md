@@ -100,3 +100,14 @@ the command, which `LocalCluster.startAndRecover` now does. The change of node i
 | `626656b6` | fsyncs of 6 ms, load average 110 to 280 | 2,726 s | **`StalledClientTest` failed**, as above; all else passed |
 | `a155dc5c` | fsyncs of 4 ms, and of 200 ms in 4% of the time; load average 60 to 220 | 2,406 s | passed |
 | `81b1ca86` | load average 115 to 220 | ended with the server's tests | **Two tests failed** on the recovery's lock, as above |
+| `320322f9` | two cores at a raised priority, on the same busy machine | 5,273 s | passed |
+| `50581a8f` | fsyncs of 2 ms, load average 45 to 450 | 1,887 s | passed |
+| `9c4c3da3` | load average 20 to 150 | ended with the Kafka tests | **`KafkaFaultTest` failed**, as below |
+
+Five passes in a row were not shown.
+
+## A Kafka source that reported a restore
+
+After a broker's restart, a new connector stopped with "offset 7567 no longer holds what the source has read there", although nothing was lost. A new leader epoch stores the
+source's token within a poll. Its digest then covered the poll's earlier records, while its last record was still that of the previous poll. A successor sought to that record, and
+took the next one for a replacement. All parts of the token now advance together. `SourcePartitionTest` fails with the same message without that.

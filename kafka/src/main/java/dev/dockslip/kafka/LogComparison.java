@@ -77,7 +77,7 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
       }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
         if (record.offset() < readDigest.endOffset()) {
-          digest = digest.withRecord(record);
+          digest = digest.withRecord(RecordChecksum.compute(record));
         }
       }
     }

@@ -1,7 +1,5 @@
 package dev.dockslip.kafka;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-
 /**
  * Identifies all records of a topic partition from {@code startOffset} up to, but excluding, {@code
  * endOffset}.
@@ -20,14 +18,12 @@ record LogDigest(long startOffset, long endOffset, long hash) {
   }
 
   /** Returns this digest if it already covers the offset of {@code record}. */
-  LogDigest withRecord(ConsumerRecord<byte[], byte[]> record) {
+  LogDigest withRecord(RecordChecksum record) {
     long offset = record.offset();
     if (offset < endOffset) {
       return this;
     }
     return new LogDigest(
-        startOffset,
-        offset + 1,
-        (hash * MULTIPLIER + offset) * MULTIPLIER + RecordChecksum.compute(record).checksum());
+        startOffset, offset + 1, (hash * MULTIPLIER + offset) * MULTIPLIER + record.checksum());
   }
 }

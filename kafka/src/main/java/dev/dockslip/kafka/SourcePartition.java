@@ -205,21 +205,13 @@ final class SourcePartition {
 
   /** Submits the records of one poll. Blocks while the cluster applies backpressure. */
   void submitRecords(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
-    ConsumerRecord<byte[], byte[]> lastHandled = null;
-    try {
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        checkNoConflict();
-        checkExpectedRecord(record.offset(), record);
-        if (record.offset() >= nextOffset) {
-          submitRecord(record);
-          lastHandled = record;
-        } else if (!RecordChecksum.compute(record).equals(lastRecord)) {
-          throw createReplacementException(record.offset());
-        }
-      }
-    } finally {
-      if (lastHandled != null) {
-        lastRecord = RecordChecksum.compute(lastHandled);
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      checkNoConflict();
+      checkExpectedRecord(record.offset(), record);
+      if (record.offset() >= nextOffset) {
+        submitRecord(record);
+      } else if (!RecordChecksum.compute(record).equals(lastRecord)) {
+        throw createReplacementException(record.offset());
       }
     }
   }
@@ -261,8 +253,10 @@ final class SourcePartition {
     passRecord(record);
   }
 
+  /** Updates all parts of the token together, since a new epoch stores it within a poll. */
   private void passRecord(ConsumerRecord<byte[], byte[]> record) {
-    digest = getDigest().withRecord(record);
+    lastRecord = RecordChecksum.compute(record);
+    digest = getDigest().withRecord(lastRecord);
     nextOffset = record.offset() + 1;
   }
 
