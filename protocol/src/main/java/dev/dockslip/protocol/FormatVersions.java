@@ -12,7 +12,7 @@ public final class FormatVersions {
   public static final int MIN = 4;
 
   /** The newest version. */
-  public static final int MAX = 4;
+  public static final int MAX = 5;
 
   private FormatVersions() {}
 }
