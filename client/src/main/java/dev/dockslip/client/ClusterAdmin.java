@@ -6,6 +6,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.ServiceSample;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** An operator's view of the nodes, and the commands that add and remove them. Thread-safe. */
 public final class ClusterAdmin {
@@ -39,11 +41,44 @@ public final class ClusterAdmin {
    * within two seconds counts as unreachable.
    */
   public CompletableFuture<ClusterStatus> getStatus() {
+    Placement earlier = router.getPlacement();
     return queryNodes(
-        new Request.GetNodeStatus(),
-        Response.NodeStatus.class,
+            new Request.GetNodeStatus(),
+            Response.NodeStatus.class,
+            STATUS_TIMEOUT,
+            Function.identity())
+        .thenCompose(reports -> createStatus(reports, earlier));
+  }
+
+  /** Adds the full placement of the most current node, unless that is behind {@code earlier}. */
+  private CompletableFuture<ClusterStatus> createStatus(
+      Map<Integer, Response.NodeStatus> reports, Placement earlier) {
+    Set<Integer> sourceIds =
+        reports.entrySet().stream()
+            .filter(
+                report ->
+                    report.getValue().maxFormatVersion()
+                        >= Request.GetFullPlacement.MIN_FORMAT_VERSION)
+            .max(Comparator.comparingLong(report -> report.getValue().placementVersion()))
+            .map(report -> Set.of(report.getKey()))
+            .orElse(Set.of());
+    return queryNodes(
+        () -> sourceIds,
+        new Request.GetFullPlacement(),
+        Response.FullPlacement.class,
         STATUS_TIMEOUT,
-        statuses -> ClusterStatus.create(router.getPlacement(), statuses, router::describeLink));
+        responses -> {
+          Placement known = router.getPlacement();
+          Placement full =
+              responses.values().stream()
+                  .map(Response.FullPlacement::placement)
+                  .filter(placement -> placement.timelineId() == known.timelineId())
+                  .filter(placement -> placement.version() >= earlier.version())
+                  .map(placement -> placement.finishSplitsOf(known))
+                  .findAny()
+                  .orElse(known);
+          return ClusterStatus.create(full, reports, router::describeLink);
+        });
   }
 
   public DeploymentAdmin getDeploymentAdmin() {
@@ -77,18 +112,27 @@ public final class ClusterAdmin {
       Class<R> responseType,
       Duration timeout,
       Function<Map<Integer, R>, T> combiner) {
+    return queryNodes(router::getLinkedNodeIds, request, responseType, timeout, combiner);
+  }
+
+  private <R extends Response, T> CompletableFuture<T> queryNodes(
+      Supplier<Set<Integer>> nodeSelector,
+      Request request,
+      Class<R> responseType,
+      Duration timeout,
+      Function<Map<Integer, R>, T> combiner) {
     Requests.checkEncodable(request);
     return loop.startOperation(
         result -> {
           Map<Integer, R> responses = new TreeMap<>();
-          Set<Integer> nodeIds = router.getLinkedNodeIds();
+          Set<Integer> nodeIds = nodeSelector.get();
           Runnable finish =
               () -> {
                 if (!result.isDone()) {
                   var unused = result.completeAsync(() -> combiner.apply(responses), Runnable::run);
                 }
               };
-          loop.schedule(timeout.toNanos(), finish);
+          loop.schedule(nodeIds.isEmpty() ? 0 : timeout.toNanos(), finish);
           repeatUntilDone(
               result,
               () ->
@@ -148,7 +192,7 @@ public final class ClusterAdmin {
   /**
    * Starts to give the hashes from {@code firstHash} to the end of their partition to a new
    * partition. Repeating it has no effect. Fails with {@code CONFLICT} while that partition moves
-   * or is being split, lacks a replica, or has suspended calls.
+   * or is being split, lacks a replica, has one on a draining node, or has suspended calls.
    */
   public CompletableFuture<Void> startSplit(long firstHash) {
     Ranges.checkRange("firstHash", firstHash, 0L, Long.MAX_VALUE);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param groups the partitions, and then the control group
  * @param hotKeys the keys with the most handler runs, the hottest first
  * @param pendingPartitions the children of splits that are still copying their rows
+ * @param pendingGroups the state of those children. It is empty if no node with format 5 has
+ *     answered
  */
 public record ClusterStatus(
     long placementVersion,
@@ -29,14 +32,27 @@ public record ClusterStatus(
     List<NodeState> nodes,
     List<GroupState> groups,
     List<Response.HotKey> hotKeys,
-    List<Integer> pendingPartitions) {
+    List<Integer> pendingPartitions,
+    List<GroupState> pendingGroups) {
   private static final int MAX_HOT_KEY_COUNT = 10;
+
+  /** Creates a status without the state of pending children. */
+  public ClusterStatus(
+      long placementVersion,
+      int formatVersion,
+      List<NodeState> nodes,
+      List<GroupState> groups,
+      List<Response.HotKey> hotKeys,
+      List<Integer> pendingPartitions) {
+    this(placementVersion, formatVersion, nodes, groups, hotKeys, pendingPartitions, List.of());
+  }
 
   /**
    * One node.
    *
    * @param reachable whether the node answered
    * @param maxFormatVersion the newest format that the node supports, or 0 if it did not answer
+   * @param replicaCount its replicas of partitions, including pending ones
    * @param runsPerSecond the handler runs of the partitions that it leads
    * @param waitReasons what the node's replicas wait for, or why the node did not answer
    */
@@ -96,6 +112,9 @@ public record ClusterStatus(
                 groups.add(
                     ledGroups.getOrDefault(group.id(), new GroupState(group, 0, null, true))));
     List<GroupState> partitions = groups.subList(0, placement.partitions().size());
+    List<GroupState> pendingGroups =
+        partitions.stream().filter(group -> group.assignment().isPending()).toList();
+    pendingGroups.forEach(group -> pendingIds.add(group.assignment().id()));
     return new ClusterStatus(
         placement.version(),
         placement.formatVersion(),
@@ -104,13 +123,43 @@ public record ClusterStatus(
             .map(
                 member -> createNodeState(member, reports.get(member.id()), partitions, linkStates))
             .toList(),
-        List.copyOf(groups),
+        groups.stream().filter(group -> !group.assignment().isPending()).toList(),
         ledGroups.values().stream()
             .flatMap(group -> requireNonNull(group.status()).hotKeys().stream())
             .sorted(Comparator.comparingLong(Response.HotKey::runsPerSecond).reversed())
             .limit(MAX_HOT_KEY_COUNT)
             .toList(),
-        List.copyOf(pendingIds));
+        List.copyOf(pendingIds),
+        pendingGroups);
+  }
+
+  /** Returns {@link #groups}, and then {@link #pendingGroups}. */
+  public List<GroupState> listAllGroups() {
+    return Stream.concat(groups.stream(), pendingGroups.stream()).toList();
+  }
+
+  /**
+   * Returns the number of groups that have a replica on {@code nodeId}, including pending children.
+   */
+  public long countReplicas(int nodeId) {
+    return listAllGroups().stream()
+        .filter(group -> group.assignment().replicas().contains(nodeId))
+        .count();
+  }
+
+  /**
+   * Returns whether {@code nodeId} holds no replica and is given none. That takes the report of the
+   * controller, whose placement is current, and the replicas of every pending child.
+   */
+  public boolean isDrained(int nodeId) {
+    return countReplicas(nodeId) == 0
+        && pendingGroups.size() == pendingPartitions.size()
+        && groups.get(groups.size() - 1).leaderId() != 0
+        && nodes.stream()
+            .noneMatch(
+                node ->
+                    node.member().id() == nodeId
+                        && node.member().state() == Placement.MemberState.ACTIVE);
   }
 
   /**

@@ -117,6 +117,8 @@ final class ClientConnections implements ConnectionListener {
         case Request.GetServices _ ->
             caller.respond(new Response.Services(callScheduler.sampleServices()));
         case Request.GetMetadata _ -> caller.respond(getMetadata());
+        case Request.GetFullPlacement _ ->
+            caller.respond(new Response.FullPlacement(partitions.getPlacement()));
         case Request.WatchPreviews watch ->
             caller.respond(
                 application.get().outputs().containsKey(watch.output())

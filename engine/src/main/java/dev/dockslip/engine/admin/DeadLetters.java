@@ -12,6 +12,7 @@ import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.output.EmitStream;
 import dev.dockslip.engine.output.Streams;
+import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -20,6 +21,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.SplitMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +80,16 @@ public final class DeadLetters {
     return invocation;
   }
 
-  /** Returns whether the letter that {@code emit} reports is still stored. */
-  public static boolean hasLetter(Journal journal, Emit emit) {
-    return journal.get(createKey(new KeyId(emit.keyType(), emit.key()), emit.invocationId()))
-        != null;
+  /** Returns whether this partition knows that no letter needs {@code emit} any more. */
+  public static boolean isEmitObsolete(LeaderContext context, Emit emit) {
+    return emit.isErased() || isDeleted(context, SplitMessage.LetterId.fromEmit(emit));
+  }
+
+  /** Returns whether the letter is deleted. Only its key's owner can tell, and others say no. */
+  static boolean isDeleted(LeaderContext context, SplitMessage.LetterId id) {
+    return context.ownsKey(id.key())
+        && context.journal().get(createKey(new KeyId(id.keyType(), id.key()), id.invocationId()))
+            == null;
   }
 
   /** Deletes a page of the key's letters, and returns whether none is left. */

@@ -84,6 +84,9 @@ final class SplitPlanner {
     if (parent.isMoving()) {
       return "it is moving to nodes " + parent.getTarget();
     }
+    if (ReplicaPlanner.needsRepair(placement, parent)) {
+      return "one of its nodes %s is draining or dead".formatted(parent.replicas());
+    }
     ReportTable.GroupReport report = reports.findGroupReport(parent.id(), minTimeNanos);
     if (report == null) {
       return "no leader of it has reported";

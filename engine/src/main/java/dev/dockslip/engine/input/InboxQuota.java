@@ -64,7 +64,8 @@ public final class InboxQuota {
     } else {
       context.journal().countBacklog(Table.INBOX.getPrefix(), byteCount);
     }
-    setInboxBytes(row, row.inboxBytes + byteCount);
+    row.inboxBytes += byteCount;
+    trackLargestInbox(row);
     if (isFull(row) && context.clock().getNanoTime() - nextWarningNanos >= 0) {
       nextWarningNanos = context.clock().getNanoTime() + WARNING_INTERVAL_NANOS;
       KeyLogging.addKey(LOGGER.atWarn(), row.id).log("Refusing input: {}", describeFullInbox(row));
@@ -72,10 +73,8 @@ public final class InboxQuota {
   }
 
   public void countRemovedItem(KeyRow row, int byteCount) {
-    long excessBytes = Math.min(row.excessInboxBytes, byteCount);
-    row.excessInboxBytes -= excessBytes;
-    context.journal().countBacklog(Table.INBOX.getPrefix(), excessBytes - byteCount);
-    setInboxBytes(row, Math.max(0, row.inboxBytes - byteCount));
+    context.journal().countBacklog(Table.INBOX.getPrefix(), -row.removeInboxBytes(byteCount));
+    trackLargestInbox(row);
   }
 
   String describeLargestInbox() {
@@ -84,11 +83,10 @@ public final class InboxQuota {
         : "key %s has %d bytes in its inbox".formatted(largestKeyId, largestBytes);
   }
 
-  private void setInboxBytes(KeyRow row, long byteCount) {
-    row.inboxBytes = byteCount;
-    if (byteCount > largestBytes || row.id.equals(largestKeyId)) {
+  private void trackLargestInbox(KeyRow row) {
+    if (row.inboxBytes > largestBytes || row.id.equals(largestKeyId)) {
       largestKeyId = row.id;
-      largestBytes = byteCount;
+      largestBytes = row.inboxBytes;
     }
   }
 

@@ -1,13 +1,17 @@
 package dev.dockslip.engine.input;
 
 import dev.dockslip.engine.admin.PurgePage;
+import dev.dockslip.engine.compat.OutcomeHashBackfill;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -34,9 +38,18 @@ public final class InputResultRows {
     return value == null ? null : decodeResult(position, value);
   }
 
-  /** Selects the replied, failed and waiting inputs of {@code request} from one page. */
+  /**
+   * Selects the replied, failed and waiting inputs of {@code request} from one page. Splits copy an
+   * outcome without a key hash to every descendant. If it is final, only the founding partition
+   * lists it. Otherwise the request is refused until {@code backfill} has found its owner.
+   */
   public static Response.StoredOutcomes listReplies(
-      Request.ListStoredOutcomes request, Session session, LeaderContext context) {
+      Request.ListStoredOutcomes request,
+      Session session,
+      LeaderContext context,
+      OutcomeHashBackfill backfill) {
+    boolean isChild = context.placement().getGroup(context.partition()).origin() != null;
+    boolean hasSplit = isChild || context.getLastChildId() != 0;
     byte[] prefix = startKey(ProducerRow.createId(request.producer(), session)).toByteArray();
     PurgePage.Slice slice =
         new PurgePage(context)
@@ -51,9 +64,17 @@ public final class InputResultRows {
       if (position > request.lastPosition()) {
         return new Response.StoredOutcomes(results, new byte[0]);
       }
+      if (hasSplit && isWaitingWithoutHash(row.value())) {
+        backfill.startIfIdle();
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            "partition %d is converting the outcomes of an earlier release"
+                .formatted(context.partition()));
+      }
       InputResult result =
           omitLongReply(decodeResult(position, row.value()), request.maxReplyBytes());
-      if (result.status() != InputResult.Status.REFUSED) {
+      if (result.status() != InputResult.Status.REFUSED
+          && (!isChild || findKeyHash(row.value()).isPresent())) {
         results.add(result);
       }
     }
@@ -142,6 +163,23 @@ public final class InputResultRows {
     return reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
   }
 
+  /** Returns whether a row is that of a waiting input, and of formats 1 to 3. */
+  public static boolean isWaitingWithoutHash(byte[] value) {
+    return new ByteReader(value).readEnum(STATUSES) == InputResult.Status.ACCEPTED
+        && findKeyHash(value).isEmpty();
+  }
+
+  /**
+   * Adds the hash of {@code keyId} to the outcome of its waiting {@code event}, if that lacks it.
+   */
+  public static void addKeyHash(Journal journal, KeyId keyId, Trigger.Event event) {
+    byte[] rowKey = createKey(event.producerId(), event.position());
+    byte[] value = journal.get(rowKey);
+    if (value != null && isWaitingWithoutHash(value)) {
+      journal.put(rowKey, encodeResult(keyId, decodeResult(event.position(), value)));
+    }
+  }
+
   private static byte[] encodeResult(KeyId keyId, InputResult result) {
     ByteWriter writer =
         new ByteWriter()
@@ -186,6 +224,10 @@ public final class InputResultRows {
   }
 
   private static byte[] createKey(ProducerRow producer, long position) {
-    return startKey(producer.id).writeLong(position).toByteArray();
+    return createKey(producer.id, position);
+  }
+
+  private static byte[] createKey(String producerId, long position) {
+    return startKey(producerId).writeLong(position).toByteArray();
   }
 }

@@ -157,6 +157,17 @@ public final class KeyRow {
         .writeString(error);
     int dataOffset = writer.getSize();
     data.writeTo(writer);
+    return finishEncoding(writer, dataOffset);
+  }
+
+  /** Encodes the row with its stored first two sections, for which it needs no dictionary. */
+  public SectionedRow encodeWithStoredData() {
+    int[] endOffsets = stored.endOffsets();
+    return finishEncoding(
+        new ByteWriter().writeRaw(stored.bytes(), 0, endOffsets[1]), endOffsets[0]);
+  }
+
+  private SectionedRow finishEncoding(ByteWriter writer, int dataOffset) {
     int dataEndOffset = writer.getSize();
     writer.writeVarint(firstRecordIndex);
     if (inboxBytes != 0) {
@@ -201,6 +212,17 @@ public final class KeyRow {
    */
   public long getBlockedDueTime() {
     return hintTime == 0 ? data.getFirstDueTime() : TimeIndex.NO_TIME;
+  }
+
+  /**
+   * Subtracts an item from the inbox's size, and returns the part that has counted toward the
+   * quota.
+   */
+  public long removeInboxBytes(int byteCount) {
+    long excessBytes = Math.min(excessInboxBytes, byteCount);
+    excessInboxBytes -= excessBytes;
+    inboxBytes = Math.max(0, inboxBytes - byteCount);
+    return byteCount - excessBytes;
   }
 
   public long getInboxSize() {

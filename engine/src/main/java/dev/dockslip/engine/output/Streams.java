@@ -222,7 +222,7 @@ public final class Streams implements EmitStream.Listener {
   /** Without a subscription, the emit of a dead letter is kept only as long as that letter. */
   private boolean trimRemovedLetters(EmitStream stream) {
     return stream.equals(outputs.get(Output.DEAD_LETTERS.name()))
-        && stream.trimObsoleteBlock(emit -> !DeadLetters.hasLetter(context.journal(), emit));
+        && stream.trimObsoleteBlock(emit -> DeadLetters.isEmitObsolete(context, emit));
   }
 
   /** Writes the changed streams into the open log entry. */

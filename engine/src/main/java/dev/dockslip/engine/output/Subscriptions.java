@@ -68,6 +68,9 @@ public final class Subscriptions {
     EmitStream output = streams.getOutput(request.output());
     if (!output.getCursors().containsKey(request.subscription())) {
       checkSubscriptionLimits(request.output());
+    }
+    // A declared subscription has a cursor before its first claim.
+    if (!wasClaimed(request)) {
       context.host().onSubscriptionCreated(request.output(), request.subscription());
     }
     endWaitingFetch(request);
@@ -117,7 +120,10 @@ public final class Subscriptions {
             output,
             Math.min(request.afterSequence(), output.getCommittedSequence()),
             computeDeadline(request.maxWaitMillis()));
-    if (isReady(peek)) {
+    if (request.afterSequence() > output.getCommittedSequence() && isReady(peek)) {
+      // The reader asks for the end of the output, which a replaced leader would understate.
+      context.respondAfterCommit(caller, readEmits(peek, MAX_PEEK_BYTES));
+    } else if (isReady(peek)) {
       answerOnArrival(caller, request, reserve, maxBytes -> readEmits(peek, maxBytes));
     } else {
       waitingPeeks.add(peek);

@@ -246,6 +246,8 @@ public final class Partition implements ReplicaListener {
       ancestorLogs.answerQuery(nodeId, query);
     } else if (message instanceof SplitMessage.EntryResponse response) {
       ancestorLogs.handleResponse(nodeId, response);
+    } else if (isElected && message instanceof SplitMessage.ForLetters letterMessage) {
+      engine.postToLeader(leader -> leader.handleLetterMessage(nodeId, letterMessage));
     } else if (isElected) {
       hasParent |=
           message instanceof SplitMessage.ProgressQuery || message instanceof SplitMessage.Batch;

@@ -10,6 +10,7 @@ import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.compat.KeyIndexBackfill;
+import dev.dockslip.engine.compat.OutcomeHashBackfill;
 import dev.dockslip.engine.history.RecentRecordIndex;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.input.InboxQuota;
@@ -49,6 +50,7 @@ import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.message.SplitMessage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -104,6 +106,7 @@ public final class PartitionProcessor {
   private final Broadcasts broadcasts;
   private final KeyErasures erasures;
   private final DeadLetterEmitSweep emitSweep;
+  private final OutcomeHashBackfill outcomeBackfill;
   private final RequestRouter router;
   private final PartitionQuota partitionQuota;
   private final WorkScheduler scheduler;
@@ -184,6 +187,7 @@ public final class PartitionProcessor {
     erasures =
         new KeyErasures(context, keys, runQueue, calls, keyTypePurge, deadLetters, idempotencyKeys);
     emitSweep = new DeadLetterEmitSweep(context, deadLetters, streams);
+    outcomeBackfill = new OutcomeHashBackfill(context);
     router =
         new RequestRouter(
             context,
@@ -199,6 +203,7 @@ public final class PartitionProcessor {
             new KeyScans(context, keys),
             broadcasts,
             erasures,
+            outcomeBackfill,
             this::getStatus);
     // A round's two bounds have the same cost.
     double nanosPerByte = (double) MAX_ROUND_NANOS / context.limits().fullEntryBytes();
@@ -218,6 +223,11 @@ public final class PartitionProcessor {
   /** Handles node {@code nodeId}'s answer to a batch of messages. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
     streams.handleOutboxResponse(route, nodeId, response);
+  }
+
+  /** Handles a message of node {@code nodeId} about the dead letters of moved keys. */
+  public void handleLetterMessage(int nodeId, SplitMessage.ForLetters message) {
+    emitSweep.handleMessage(nodeId, message);
   }
 
   /** Releases the effects of this leader's oldest uncommitted entry. */
@@ -429,6 +439,7 @@ public final class PartitionProcessor {
     addMaintenance(() -> !journal.getHeader().hasBlockedTimerIndex, timers::backfillBlockedTimers);
     KeyIndexBackfill backfill = new KeyIndexBackfill(journal, context.limits().pageRowCount());
     addMaintenance(backfill::hasWork, backfill::indexNextPage);
+    addMaintenance(outcomeBackfill::hasWork, outcomeBackfill::convertNextPage);
     addMaintenance(erasures::hasWork, erasures::runStep);
     addMaintenance(emitSweep::hasWork, emitSweep::sweepNextPage);
   }

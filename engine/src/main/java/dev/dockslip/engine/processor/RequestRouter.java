@@ -6,6 +6,7 @@ import dev.dockslip.engine.admin.KeyErasures;
 import dev.dockslip.engine.admin.PurgePage;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.compat.OutcomeHashBackfill;
 import dev.dockslip.engine.history.LogScanQueue;
 import dev.dockslip.engine.history.RecentKeyScan;
 import dev.dockslip.engine.input.InputAdmission;
@@ -43,6 +44,7 @@ final class RequestRouter {
   private final KeyScans keyScans;
   private final Broadcasts broadcasts;
   private final KeyErasures erasures;
+  private final OutcomeHashBackfill outcomeBackfill;
   private final KeyReadReserve readReserve;
 
   /** For fetches and listings, which would otherwise use up the reserve of key reads. */
@@ -64,6 +66,7 @@ final class RequestRouter {
       KeyScans keyScans,
       Broadcasts broadcasts,
       KeyErasures erasures,
+      OutcomeHashBackfill outcomeBackfill,
       Supplier<Response> statusSupplier) {
     this.context = context;
     this.streams = streams;
@@ -79,6 +82,7 @@ final class RequestRouter {
     this.keyScans = keyScans;
     this.broadcasts = broadcasts;
     this.erasures = erasures;
+    this.outcomeBackfill = outcomeBackfill;
     readReserve = new KeyReadReserve(context);
     bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
@@ -145,7 +149,8 @@ final class RequestRouter {
                 list,
                 () ->
                     list.listsReplies()
-                        ? InputResultRows.listReplies(list, caller.session(), context)
+                        ? InputResultRows.listReplies(
+                            list, caller.session(), context, outcomeBackfill)
                         : DeadLetters.listFailedInputs(
                             list, caller.session(), new PurgePage(context)));
         case Request.ControlKey control ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.CallTable;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
@@ -58,16 +59,26 @@ final class MovedRows {
   private void deleteRow(byte[] key, byte[] value) {
     KeyRow row = RowOwners.decodeMainRow(key, value);
     if (row != null) {
-      // Only the main row tells how much of an inbox counts.
+      // A leader of an earlier release may have deleted inbox rows without discounting them.
       journal.countBacklog(Table.INBOX.getPrefix(), row.excessInboxBytes - row.inboxBytes);
     } else if (Table.PAUSED_KEY.hasRow(key)) {
       journal.getHeader().pausedKeyCount--;
-    } else if (RowOwners.isBacklogRow(key) && !Table.INBOX.hasRow(key)) {
+    } else if (Table.INBOX.hasRow(key)) {
+      discountInboxItem(KeyId.readFrom(Table.readFields(key)), key.length + value.length);
+    } else if (RowOwners.isBacklogRow(key)) {
       journal.countBacklog(key, -RowOwners.measureBacklog(key, value));
     }
     if (Table.CALL.hasRow(key)) {
       journal.delete(CallTable.createMarkerKey(key));
     }
     journal.delete(key);
+  }
+
+  /** Only the main row tells how much of an inbox counts, so it follows each deletion. */
+  private void discountInboxItem(KeyId keyId, int byteCount) {
+    byte[] rowKey = keyId.getRowKey();
+    KeyRow row = requireNonNull(RowOwners.decodeMainRow(rowKey, journal.getExisting(rowKey)));
+    journal.countBacklog(Table.INBOX.getPrefix(), -row.removeInboxBytes(byteCount));
+    journal.patch(rowKey, row.stored, row.encodeWithStoredData(), Integer.MAX_VALUE);
   }
 }

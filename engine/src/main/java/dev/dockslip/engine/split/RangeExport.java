@@ -27,8 +27,17 @@ final class RangeExport {
    */
   private static final long MIN_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The pages of changed rows at which a copy starts again, which bounds its memory. */
-  private static final int MAX_CHANGED_PAGE_COUNT = 512;
+  /**
+   * The memory for the keys of changed rows at which a copy starts again, per row of a page. That
+   * is 48 MiB by default.
+   */
+  private static final long MAX_CHANGE_BYTES_PER_PAGE_ROW = 96 << 10;
+
+  /**
+   * How long a batch may wait after an erasure. The copy then starts again, so that the child's
+   * other replicas delete the erased rows.
+   */
+  private static final long MAX_ERASURE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** The most pages that one batch waits for, if few of their rows move. */
   private static final int MAX_SCAN_PAGE_COUNT = 32;
@@ -117,7 +126,9 @@ final class RangeExport {
     if (current == null) {
       return false;
     }
-    if (current.countChangedRows() > MAX_CHANGED_PAGE_COUNT * host.getLimits().pageRowCount()) {
+    if (current.getChangeMemoryBytes()
+            > MAX_CHANGE_BYTES_PER_PAGE_ROW * host.getLimits().pageRowCount()
+        || (current.hasErasure() && sender.getWaitNanos() > MAX_ERASURE_WAIT_NANOS)) {
       startAttempt();
       return false;
     }

@@ -2,7 +2,6 @@ package dev.dockslip.engine.split;
 
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
-import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.recovery.RecoveryLoss;
@@ -19,15 +18,39 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The child's side of a split: it commits its parent's batches, and reports how far it is. */
+/**
+ * The child's side of a split: it commits its parent's batches, and reports how far it is.
+ *
+ * <p>A batch takes as many entries as its writes need, and only the last of them counts it. A later
+ * leader gets the batch again, and repeats it over the earlier pages, which has the same result.
+ */
 final class RangeImport {
   private static final Logger LOGGER = LoggerFactory.getLogger(RangeImport.class);
 
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** What the last batch has before its changes. See {@link RangeExport#finishCopy}. */
+  private record Inheritance(
+      PartitionHeader parentHeader,
+      long recordIndexOffset,
+      long letterCount,
+      long excessInboxBytes) {
+    static Inheritance readFrom(ByteReader reader) {
+      return new Inheritance(
+          PartitionHeader.decode(reader.readBytes()),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint());
+    }
+  }
+
+  /** The unwritten changes of a batch. Only the last batch has an {@code inheritance}. */
+  private record OpenBatch(ByteReader changes, @Nullable Inheritance inheritance) {}
+
   private final SplitHost host;
   private final Journal journal;
   private final RowCache rows;
+  private final ImportWriter writer;
   private final int parentId;
 
   /** Whether a recovery may have lost batches that the parent cannot send again. */
@@ -43,6 +66,8 @@ final class RangeImport {
   /** Set while the rows of an earlier attempt are deleted. */
   private @Nullable RowPager deletionPager;
 
+  private @Nullable OpenBatch openBatch;
+
   /** The node that waits until all voters have the progress, or 0. */
   private int requesterId;
 
@@ -53,6 +78,7 @@ final class RangeImport {
     this.host = host;
     this.journal = journal;
     this.rows = rows;
+    writer = new ImportWriter(journal, rows);
     parentId = origin.parentId();
     isRecovered = Terms.getRecoveryId(host.getTerm()) > origin.recoveryId();
     nextQueryNanos = host.getNanoTime();
@@ -65,8 +91,9 @@ final class RangeImport {
     return requesterId != 0;
   }
 
-  boolean isDeleting() {
-    return deletionPager != null;
+  /** Returns whether {@link #advance} has another page to write. */
+  boolean hasPage() {
+    return deletionPager != null || openBatch != null;
   }
 
   void handleQuery(int nodeId) {
@@ -90,20 +117,14 @@ final class RangeImport {
     }
     // The parent repeats a batch, and serves meanwhile unless it is the last.
     if (order != 0
+        || openBatch != null
         || batch.number() != progress.batchCount()
         || (host.hasShortage() && !batch.isLast())) {
       return false;
     }
     ByteReader reader = new ByteReader(batch.changes());
-    long excessInboxBytes = batch.isLast() ? inheritHeader(reader) : 0;
-    applyChanges(reader);
-    journal.countBacklog(Table.INBOX.getPrefix(), -excessInboxBytes);
-    saveProgress(new ImportProgress(progress.attempt(), progress.batchCount() + 1, batch.isLast()));
-    if (batch.isLast()) {
-      LOGGER.info(
-          "Partition {} takes over its range from partition {}", host.getPartitionId(), parentId);
-    }
-    return batch.isLast();
+    openBatch = new OpenBatch(reader, batch.isLast() ? Inheritance.readFrom(reader) : null);
+    return importPage(openBatch);
   }
 
   void acceptEmptyStart(long term) {
@@ -142,15 +163,21 @@ final class RangeImport {
     header.recordRecovery(Terms.getRecoveryId(host.getTerm()));
     RecoveryLoss.recordInterval(
         journal, /* previousRecoveryId= */ 0, /* previousTime= */ 0, host.getTimeMillis());
-    applyChanges(new ByteReader(start.changes()));
+    for (ByteReader reader = new ByteReader(start.changes()); reader.hasRemaining(); ) {
+      writer.applyChange(RowChange.readFrom(reader));
+    }
     saveProgress(new ImportProgress(start.attempt(), /* batchCount= */ 2, /* isActive= */ true));
     return true;
   }
 
-  void advance() {
+  /** Returns whether this step has activated the child. */
+  boolean advance() {
     if (isRecovered && !progress.isActive() && host.getNanoTime() - nextQueryNanos >= 0) {
       nextQueryNanos = host.getNanoTime() + QUERY_INTERVAL_NANOS;
       host.broadcastMessage(new SplitMessage.CutoverQuery(parentId, host.getPartitionId()));
+    }
+    if (openBatch != null) {
+      return importPage(openBatch);
     }
     if (deletionPager != null) {
       deletePage(deletionPager);
@@ -171,53 +198,48 @@ final class RangeImport {
       hasAnswered = true;
       requesterId = isOnAllVoters ? 0 : requesterId;
     }
+    return false;
   }
 
-  /** Returns the part of the imported inbox rows that does not count toward the backlog. */
-  private long inheritHeader(ByteReader reader) {
+  /**
+   * Writes changes until the entry is full, and returns whether that has activated the child. The
+   * child's own rows, which end the last batch, share one entry with the activation.
+   */
+  private boolean importPage(OpenBatch batch) {
+    ByteReader changes = batch.changes();
+    boolean hasOwnRow = false;
+    while (changes.hasRemaining() && (hasOwnRow || !journal.isEntryFull())) {
+      RowChange change = RowChange.readFrom(changes);
+      Table table = Table.findTable(change.key());
+      hasOwnRow |= table != null && table.getOwner() == Table.Owner.PARTITION;
+      writer.applyChange(change);
+    }
+    writer.restoreBundles();
+    if (changes.hasRemaining()) {
+      return false;
+    }
+    openBatch = null;
+    Inheritance inheritance = batch.inheritance();
+    if (inheritance != null) {
+      inheritHeader(inheritance);
+      LOGGER.info(
+          "Partition {} takes over its range from partition {}", host.getPartitionId(), parentId);
+    }
+    saveProgress(
+        new ImportProgress(progress.attempt(), progress.batchCount() + 1, inheritance != null));
+    return progress.isActive();
+  }
+
+  private void inheritHeader(Inheritance inheritance) {
     PartitionHeader header = journal.getHeader();
-    PartitionHeader parent = PartitionHeader.decode(reader.readBytes());
+    PartitionHeader parent = inheritance.parentHeader();
     header.inheritFrom(parent);
     // The keys have had no owner since the cutover.
     KnownClients.holdWatermark(
         header, host.getTimeMillis(), Math.max(0, host.getTimeMillis() - parent.time));
-    header.recordIndexOffset = reader.readVarint();
-    header.inheritedLetterCount = reader.readVarint();
-    return reader.readVarint();
-  }
-
-  private void applyChanges(ByteReader reader) {
-    while (reader.hasRemaining()) {
-      applyChange(RowChange.readFrom(reader));
-    }
-  }
-
-  private void applyChange(RowChange change) {
-    byte[] key = change.key();
-    byte[] value = change.value();
-    if (RowOwners.isBacklogRow(key)) {
-      journal.countBacklog(
-          key, RowOwners.measureBacklog(key, value) - RowOwners.measureBacklog(key, rows.get(key)));
-    } else if (Table.PAUSED_KEY.hasRow(key)) {
-      journal.getHeader().pausedKeyCount +=
-          (value == null ? 0 : 1) - (rows.get(key) == null ? 0 : 1);
-    }
-    // The change addresses the stored row. A bundle, which may be outdated, would intercept it.
-    byte[] bundleKey = PartitionRows.findBundleKey(key);
-    byte[] bundle = bundleKey == null ? null : rows.get(bundleKey);
-    if (bundleKey != null && bundle != null) {
-      journal.delete(bundleKey);
-    }
-    if (change.isPrefix()) {
-      journal.deletePrefix(key);
-    } else if (value == null) {
-      journal.delete(key);
-    } else {
-      journal.put(key, value);
-    }
-    if (bundleKey != null && bundle != null) {
-      journal.put(bundleKey, bundle);
-    }
+    header.recordIndexOffset = inheritance.recordIndexOffset();
+    header.inheritedLetterCount = inheritance.letterCount();
+    journal.countBacklog(Table.INBOX.getPrefix(), -inheritance.excessInboxBytes());
   }
 
   /**
@@ -226,6 +248,7 @@ final class RangeImport {
   private void startDeletionIfNeeded(SplitMessage.Attempt attempt) {
     int order = attempt.compareTo(progress.attempt());
     if (order > 0 || (order == 0 && progress.batchCount() == 0 && deletionPager == null)) {
+      openBatch = null;
       deletionPager = new RowPager(rows, host.getLimits().pageRowCount());
       saveProgress(new ImportProgress(attempt, /* batchCount= */ 0, /* isActive= */ false));
     }
@@ -236,7 +259,8 @@ final class RangeImport {
     pager.visitPage(
         key -> RowOwners.findOwnerHash(key, null, rows) != RowOwners.PARENT,
         (key, _) -> keys.add(key));
-    keys.forEach(key -> applyChange(new RowChange(key, null, /* isPrefix= */ false)));
+    keys.forEach(key -> writer.applyChange(new RowChange(key, null, /* isPrefix= */ false)));
+    writer.restoreBundles();
     if (pager.isDone()) {
       deletionPager = null;
       saveProgress(

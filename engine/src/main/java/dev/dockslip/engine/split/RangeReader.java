@@ -4,15 +4,14 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowChange;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.RowCache;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * stored, so their order matters only within one row.
  */
 final class RangeReader implements Journal.WriteListener {
+  /** About what an element of {@link #changedKeys} takes on the heap, besides its key's bytes. */
+  private static final int CHANGE_OVERHEAD_BYTES = 128;
 
   private final RowCache rows;
   private final long firstHash;
@@ -30,13 +31,15 @@ final class RangeReader implements Journal.WriteListener {
   private final int maxBatchBytes;
   private final RowPager pager;
   private final SequencedSet<ByteBuffer> changedKeys = new LinkedHashSet<>();
-  private final List<byte[]> deletedPrefixes = new ArrayList<>();
+  private final SequencedSet<ByteBuffer> deletedPrefixes = new LinkedHashSet<>();
+  private long changeMemoryBytes;
 
   /** The {@link KeyRow#excessInboxBytes} of the few keys that have any, as last read. */
   private final Map<KeyId, Long> excessBytesByKey = new HashMap<>();
 
   private final ByteWriter batch = new ByteWriter();
   private long sharedBytes;
+  private boolean hasErasure;
 
   RangeReader(RowCache rows, long firstHash, long lastHash, EngineLimits limits) {
 
@@ -53,18 +56,27 @@ final class RangeReader implements Journal.WriteListener {
         isPrefix ? RowOwners.findPrefixOwnerHash(key) : RowOwners.findOwnerHash(key, null, rows))) {
       return;
     }
+    hasErasure |= Table.ERASURE.hasRow(key);
     byte[] bundleKey = PartitionRows.findBundleKey(key);
     if (bundleKey != null && rows.get(bundleKey) != null) {
-      changedKeys.add(ByteBuffer.wrap(bundleKey));
-    } else if (isPrefix) {
-      deletedPrefixes.add(key);
+      addChange(changedKeys, bundleKey);
     } else {
-      changedKeys.add(ByteBuffer.wrap(key));
+      addChange(isPrefix ? deletedPrefixes : changedKeys, key);
     }
   }
 
   int countChangedRows() {
     return changedKeys.size() + deletedPrefixes.size();
+  }
+
+  /** Returns about how much heap the keys of the changed rows take. */
+  long getChangeMemoryBytes() {
+    return changeMemoryBytes;
+  }
+
+  /** Returns whether a key may have been erased after its rows were read. */
+  boolean hasErasure() {
+    return hasErasure;
   }
 
   boolean isScanDone() {
@@ -118,12 +130,13 @@ final class RangeReader implements Journal.WriteListener {
   }
 
   private boolean readChanges(int maxBytes) {
-    // A row that was written after the deletion of its prefix is among the changed ones.
-    deletedPrefixes.forEach(
-        prefix -> new RowChange(prefix, null, /* isPrefix= */ true).writeTo(batch));
-    deletedPrefixes.clear();
+    // A row that was written after the deletion of its prefix is among the changed ones, so those
+    // are read only once no prefix is left.
+    while (!deletedPrefixes.isEmpty() && batch.getSize() < maxBytes) {
+      new RowChange(removeChange(deletedPrefixes), null, /* isPrefix= */ true).writeTo(batch);
+    }
     while (!changedKeys.isEmpty() && batch.getSize() < maxBytes) {
-      byte[] key = changedKeys.removeFirst().array();
+      byte[] key = removeChange(changedKeys);
       byte[] value = rows.get(key);
       addRow(key, value, RowOwners.findOwnerHash(key, value, rows));
       byte[] bundledPrefix = value == null ? PartitionRows.findBundledPrefix(key) : null;
@@ -133,12 +146,24 @@ final class RangeReader implements Journal.WriteListener {
             bundledPrefix,
             bundledPrefix,
             (rowKey, _) -> {
-              changedKeys.add(ByteBuffer.wrap(rowKey));
+              addChange(changedKeys, rowKey);
               return true;
             });
       }
     }
-    return changedKeys.isEmpty();
+    return countChangedRows() == 0;
+  }
+
+  private void addChange(SequencedSet<ByteBuffer> changes, byte[] key) {
+    if (changes.add(ByteBuffer.wrap(key))) {
+      changeMemoryBytes += key.length + CHANGE_OVERHEAD_BYTES;
+    }
+  }
+
+  private byte[] removeChange(SequencedSet<ByteBuffer> changes) {
+    byte[] key = changes.removeFirst().array();
+    changeMemoryBytes -= key.length + CHANGE_OVERHEAD_BYTES;
+    return key;
   }
 
   private void addRow(byte[] key, byte @Nullable [] value, long ownerHash) {

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.split;
 
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.Limits;
 import dev.dockslip.storage.state.PointKeyPage;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowVisitor;
@@ -42,14 +43,20 @@ final class RowPager {
   }
 
   /**
-   * Visits up to a page of rows, and stops after one for which {@code visitor} returns false. The
-   * visitor must not write rows.
+   * Visits up to a page of rows, by count and by size, and stops after one for which {@code
+   * visitor} returns false. The visitor must not write rows.
    *
    * @param pointRowFilter selects the point rows that are read and visited, by their keys
    */
   void visitPage(Predicate<byte[]> pointRowFilter, RowVisitor visitor) {
+    long[] pageBytes = {0};
+    RowVisitor boundedVisitor =
+        (key, value) -> {
+          pageBytes[0] += key.length + value.length;
+          return visitor.visitRow(key, value) && pageBytes[0] < Limits.MAX_PAYLOAD_BYTES;
+        };
     if (tableIndex < TABLES.size()) {
-      visitOrderedRows(visitor);
+      visitOrderedRows(boundedVisitor);
       return;
     }
     if (pointKeys.isEmpty()) {
@@ -60,7 +67,7 @@ final class RowPager {
     }
     for (byte[] key; (key = pointKeys.poll()) != null; ) {
       byte[] value = rows.get(key);
-      if (value != null && !visitor.visitRow(key, value)) {
+      if (value != null && !boundedVisitor.visitRow(key, value)) {
         return;
       }
     }

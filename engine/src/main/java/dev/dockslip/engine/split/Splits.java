@@ -131,8 +131,7 @@ public final class Splits {
   /** Returns whether {@link #advance} can take another step at once. */
   public boolean hasWork() {
     return !journal.isCongested()
-        && ((export != null && export.canScan())
-            || (rangeImport != null && rangeImport.isDeleting()));
+        && ((export != null && export.canScan()) || (rangeImport != null && rangeImport.hasPage()));
   }
 
   /** Handles {@code message} of node {@code nodeId}. */
@@ -184,7 +183,10 @@ public final class Splits {
     answers.clear();
     if (origin != null && rangeImport != null) {
       holds.sendQueryIfDue(origin.parentId());
-      rangeImport.advance();
+      if (rangeImport.advance()) {
+        host.restart();
+        return;
+      }
     }
     if (movedRows != null && movedRows.canDeletePage() && movedRows.deletePage()) {
       LOGGER.info(

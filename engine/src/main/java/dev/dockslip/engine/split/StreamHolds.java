@@ -94,7 +94,8 @@ final class StreamHolds {
   }
 
   /**
-   * Holds {@code stream} for a new subscriber, whose deleted namesake may have passed its parent.
+   * Holds {@code stream} at the first claim of a subscriber, whose deleted namesake may have passed
+   * its parent.
    */
   void revokeRelease(String stream, String subscriber) {
     SortedMap<String, Set<String>> known = releasesByStream;
@@ -120,15 +121,38 @@ final class StreamHolds {
       return null;
     }
     SortedMap<String, Set<String>> holds = new TreeMap<>();
-    releasesByStream.forEach((stream, released) -> holds.put(stream, new TreeSet<>(released)));
+    releasesByStream.forEach(
+        (stream, released) -> holds.put(stream, selectClaimed(stream, released)));
     cutover.streamEnds().forEach((name, endSequence) -> addHold(holds, name, endSequence));
     return encodeStreams(holds);
   }
 
+  /**
+   * Returns those of {@code subscribers} that have claimed {@code stream} in this partition. The
+   * release of any other may be that of a deleted namesake, until its first claim revokes it.
+   */
+  private Set<String> selectClaimed(String stream, Set<String> subscribers) {
+    byte[] value = journal.get(createStreamKey(stream));
+    Set<String> claimed = new TreeSet<>();
+    if (value != null) {
+      StreamRow.decode(value)
+          .getCursors()
+          .forEach(
+              (subscriber, cursor) -> {
+                if (cursor.epoch() != 0 && subscribers.contains(subscriber)) {
+                  claimed.add(subscriber);
+                }
+              });
+    }
+    return claimed;
+  }
+
+  private static byte[] createStreamKey(String stream) {
+    return Table.STREAM.startKey().writeString(stream).toByteArray();
+  }
+
   private void addHold(Map<String, Set<String>> holds, String name, long endSequence) {
-    StreamRow row =
-        StreamRow.decode(
-            journal.getExisting(Table.STREAM.startKey().writeString(name).toByteArray()));
+    StreamRow row = StreamRow.decode(journal.getExisting(createStreamKey(name)));
     if (row.getTrimmedSequence() >= endSequence) {
       return;
     }

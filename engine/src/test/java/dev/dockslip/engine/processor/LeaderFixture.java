@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Hosts the successive leaders of one partition, in virtual time and without replication. */
 public final class LeaderFixture {
@@ -55,7 +56,10 @@ public final class LeaderFixture {
   public long leaderlessNanos;
   int partitionCount = 1;
 
-  private final RowCache rowCache = new RowCache(new InMemoryStateStore().openPartition(0));
+  /** Changes the founding placement, for example by adding the child of a split. */
+  public UnaryOperator<Placement> placementEditor = UnaryOperator.identity();
+
+  public final RowCache rowCache = new RowCache(new InMemoryStateStore().openPartition(0));
   public Journal journal = createJournal(rowCache, 0);
   private int committedCount;
 
@@ -117,8 +121,12 @@ public final class LeaderFixture {
   }
 
   public Placement createPlacement() {
-    return Placement.createUniform(
-        new UUID(1, 1), List.of(new Placement.Member(1, "node:1", "node:2")), partitionCount, 1);
+    return placementEditor.apply(
+        Placement.createUniform(
+            new UUID(1, 1),
+            List.of(new Placement.Member(1, "node:1", "node:2")),
+            partitionCount,
+            1));
   }
 
   /** Creates a leader that reads the header from the rows. */

@@ -26,6 +26,14 @@ public sealed interface Request extends Message {
   /** Answered by {@link Response.Metadata}. */
   record GetMetadata() implements Request {}
 
+  /** Answered by {@link Response.FullPlacement}. */
+  record GetFullPlacement() implements Request {
+    /**
+     * The lowest {@link Response.NodeStatus#maxFormatVersion} of a node that knows this request.
+     */
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
   /**
    * Starts or stops {@link Response.Preview} notifications from this node's partitions, for the
    * life of the connection. Answered by {@link Response.Done}.

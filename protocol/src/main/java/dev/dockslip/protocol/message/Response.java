@@ -401,6 +401,9 @@ public sealed interface Response extends Message {
       int matchedCount, int failureCount, int differenceCount, List<String> examples)
       implements Response {}
 
+  /** A node's placement, with the pending children of splits, which {@link Metadata} omits. */
+  record FullPlacement(Placement placement) implements Response {}
+
   /**
    * A node's report on itself, for operators and for the control group's leader.
    *

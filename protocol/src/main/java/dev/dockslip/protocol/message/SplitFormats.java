@@ -110,8 +110,47 @@ final class SplitFormats {
               (acceptance, writer) ->
                   writer.writeVarint(acceptance.targetId()).writeVarint(acceptance.term()),
               reader ->
-                  new SplitMessage.AcceptEmptyStart(
-                      reader.readVarintAsInt(), reader.readVarint())));
+                  new SplitMessage.AcceptEmptyStart(reader.readVarintAsInt(), reader.readVarint())),
+          new MessageFormat<>(
+              212,
+              SplitMessage.LetterQuery.class,
+              (query, writer) ->
+                  writer
+                      .writeVarint(query.targetId())
+                      .writeVarint(query.ancestorId())
+                      .writeBytes(query.position())
+                      .writeList(query.letterIds(), SplitFormats::writeLetterId),
+              reader ->
+                  new SplitMessage.LetterQuery(
+                      reader.readVarintAsInt(),
+                      reader.readVarintAsInt(),
+                      reader.readBytes(),
+                      reader.readList(SplitFormats::readLetterId))),
+          new MessageFormat<>(
+              213,
+              SplitMessage.DeletedLetters.class,
+              (answer, writer) ->
+                  writer
+                      .writeVarint(answer.targetId())
+                      .writeVarint(answer.ownerId())
+                      .writeBytes(answer.position())
+                      .writeList(answer.letterIds(), SplitFormats::writeLetterId),
+              reader ->
+                  new SplitMessage.DeletedLetters(
+                      reader.readVarintAsInt(),
+                      reader.readVarintAsInt(),
+                      reader.readBytes(),
+                      reader.readList(SplitFormats::readLetterId))),
+          new MessageFormat<>(
+              214,
+              Request.GetFullPlacement.class,
+              (request, writer) -> {},
+              reader -> new Request.GetFullPlacement()),
+          new MessageFormat<>(
+              215,
+              Response.FullPlacement.class,
+              (response, writer) -> PlacementFormat.writePlacement(response.placement(), writer),
+              reader -> new Response.FullPlacement(PlacementFormat.readPlacement(reader))));
 
   private SplitFormats() {}
 
@@ -159,5 +198,13 @@ final class SplitFormats {
         reader.readVarint(),
         reader.readVarint(),
         reader.readBytes());
+  }
+
+  private static void writeLetterId(SplitMessage.LetterId id, ByteWriter writer) {
+    writer.writeString(id.keyType()).writeString(id.key()).writeVarint(id.invocationId());
+  }
+
+  private static SplitMessage.LetterId readLetterId(ByteReader reader) {
+    return new SplitMessage.LetterId(reader.readString(), reader.readString(), reader.readVarint());
   }
 }

@@ -2,6 +2,7 @@ package dev.dockslip.protocol.message;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import java.util.List;
 
 /**
  * What a split's parent and child send each other. Any message may be lost, repeated or reordered.
@@ -103,4 +104,29 @@ public sealed interface SplitMessage extends Message {
    */
   record EntryResponse(int targetId, long queryId, boolean isRetained, byte[] command)
       implements SplitMessage {}
+
+  /** Identifies a dead letter. */
+  record LetterId(String keyType, String key, long invocationId) {
+    /** Returns the id of the letter that {@code emit} reports. */
+    public static LetterId fromEmit(Emit emit) {
+      return new LetterId(emit.keyType(), emit.key(), emit.invocationId());
+    }
+  }
+
+  /** A message about dead letters that a split has separated from their emits, from format 5 on. */
+  sealed interface ForLetters extends SplitMessage {}
+
+  /**
+   * Asks the leader that owns the keys of some letters for {@link DeletedLetters}.
+   *
+   * @param position where the ancestor keeps their emits. The answer repeats it
+   */
+  record LetterQuery(int targetId, int ancestorId, byte[] position, List<LetterId> letterIds)
+      implements ForLetters {}
+
+  /**
+   * Those letters of a {@link LetterQuery} whose deletion partition {@code ownerId} has committed.
+   */
+  record DeletedLetters(int targetId, int ownerId, byte[] position, List<LetterId> letterIds)
+      implements ForLetters {}
 }

@@ -26,9 +26,11 @@ final class DrainProgress {
     boolean isDraining =
         status.nodes().stream()
             .noneMatch(node -> node.member().id() == nodeId && node.member().isEligible());
+    // A drain waits for the end of a split whose replicas are unknown.
     if (isDraining
         && status.groups().getLast().leaderId() != 0
-        && status.groups().stream().anyMatch(group -> canMove(group, status))) {
+        && (status.pendingGroups().size() < status.pendingPartitions().size()
+            || status.listAllGroups().stream().anyMatch(group -> canMove(group, status)))) {
       progressNanos = nowNanos;
     } else if (nowNanos - progressNanos >= STALL_TIMEOUT.toNanos()) {
       throw new DockslipException(

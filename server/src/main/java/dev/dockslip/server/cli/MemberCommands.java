@@ -1,5 +1,6 @@
 package dev.dockslip.server.cli;
 
+import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
@@ -35,17 +36,18 @@ final class MemberCommands {
      */
     void awaitDrained(DockslipClient client) {
       DrainProgress progress = new DrainProgress(nodeId, System.nanoTime());
-      int reportedCount = 0;
+      long reportedCount = 0;
       while (true) {
-        int replicaCount = client.getPlacement().listGroups(nodeId).size();
-        if (replicaCount == 0) {
+        ClusterStatus status = client.getClusterAdmin().getStatus().join();
+        if (status.isDrained(nodeId)) {
           return;
         }
+        long replicaCount = status.countReplicas(nodeId);
         if (replicaCount != reportedCount) {
           reportedCount = replicaCount;
           output.printProgress("Node %d still holds %d replicas".formatted(nodeId, replicaCount));
         }
-        progress.checkStatus(client.getClusterAdmin().getStatus().join(), System.nanoTime());
+        progress.checkStatus(status, System.nanoTime());
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }

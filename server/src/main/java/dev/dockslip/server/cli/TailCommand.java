@@ -8,8 +8,11 @@ import dev.dockslip.client.Emitted;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +62,14 @@ final class TailCommand extends AdminCommand {
   /** Holds at most one read per partition. */
   private final BlockingQueue<Read> finishedReads = new LinkedBlockingQueue<>();
 
+  /** By child, the first reads that wait for the earlier emits of its keys. */
+  private final Map<Integer, Read> heldReads = new HashMap<>();
+
+  /** By held child, a sequence of its parent that no emit from before the split exceeds. */
+  private final Map<Integer, Long> parentEndSequences = new HashMap<>();
+
+  private final Set<Integer> startedIds = new HashSet<>();
+
   @Override
   void execute(DockslipClient client) {
     if (remainingCount < 1) {
@@ -66,18 +77,25 @@ final class TailCommand extends AdminCommand {
     }
     Output<byte[]> source = new Output<>(outputName, Codec.bytes());
     Placement placement = client.getPlacement();
-    for (Placement.Partition partition :
-        key == null ? placement.partitions() : List.of(placement.findPartition(key))) {
+    List<Placement.Partition> partitions =
+        key == null || readsFromStart
+            ? listSourcePartitions(placement)
+            : List.of(placement.findPartition(key));
+    for (Placement.Partition partition : partitions) {
       // A position that is fixed at once survives a failover of the first waiting read.
       long afterSequence = readsFromStart ? 0 : END_OF_OUTPUT;
-      enqueueWhenDone(
+      Read read =
           new Read(
               partition.id(),
               /* lastSequence= */ END_OF_OUTPUT,
-              client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO)));
+              client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO));
+      startedIds.add(partition.id());
+      if (readsFromStart && partition.origin() != null) {
+        heldReads.put(partition.id(), read);
+      } else {
+        enqueueWhenDone(read);
+      }
     }
-    Set<Integer> knownIds = new HashSet<>();
-    placement.partitions().forEach(partition -> knownIds.add(partition.id()));
     // System.out hides a closed pipe until it is asked.
     while (remainingCount > 0 && !System.out.checkError()) {
       Read read = takeRead();
@@ -87,15 +105,6 @@ final class TailCommand extends AdminCommand {
               read.partition(),
               page.getLastSequence(),
               client.peekNextEmits(source, read.partition(), page, MAX_WAIT)));
-      for (Placement.Partition child : client.getPlacement().listChildren(read.partition())) {
-        if (knownIds.add(child.id())) {
-          enqueueWhenDone(
-              new Read(
-                  child.id(),
-                  /* lastSequence= */ 0,
-                  client.peekEmits(source, child.id(), /* afterSequence= */ 0, Duration.ZERO)));
-        }
-      }
       if (page.previousSequence() > read.lastSequence()) {
         output.printProgress(
             "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"
@@ -105,6 +114,55 @@ final class TailCommand extends AdminCommand {
           .filter(emit -> key == null || key.equals(emit.key()))
           .limit(remainingCount)
           .forEach(this::printEmit);
+      if (remainingCount > 0) {
+        followChildren(client, source, read.partition(), page.getLastSequence());
+      }
+    }
+  }
+
+  /** Returns all partitions, or those that have owned {@link #key}. */
+  private List<Placement.Partition> listSourcePartitions(Placement placement) {
+    if (key == null) {
+      return placement.partitions();
+    }
+    List<Placement.Partition> owners = new ArrayList<>(List.of(placement.findPartition(key)));
+    for (Placement.Origin origin; (origin = owners.getLast().origin()) != null; ) {
+      owners.add(placement.getGroup(origin.parentId()));
+    }
+    return owners;
+  }
+
+  /**
+   * Releases each child whose earlier emits are among those up to {@code printedSequence} of its
+   * parent.
+   */
+  private void followChildren(
+      DockslipClient client, Output<byte[]> source, int parentId, long printedSequence) {
+    for (Placement.Partition child : listSourcePartitions(client.getPlacement())) {
+      if (!child.isChildOf(parentId)) {
+        continue;
+      }
+      if (startedIds.add(child.id())) {
+        heldReads.put(
+            child.id(),
+            new Read(
+                child.id(),
+                /* lastSequence= */ 0,
+                client.peekEmits(source, child.id(), /* afterSequence= */ 0, Duration.ZERO)));
+      }
+      Read read = heldReads.get(child.id());
+      if (read != null
+          && printedSequence
+              >= parentEndSequences.computeIfAbsent(
+                  child.id(),
+                  _ ->
+                      client
+                          .peekEmits(source, parentId, END_OF_OUTPUT, Duration.ZERO)
+                          .join()
+                          .getLastSequence())) {
+        heldReads.remove(child.id());
+        enqueueWhenDone(read);
+      }
     }
   }
 

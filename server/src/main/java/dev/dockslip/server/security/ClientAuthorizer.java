@@ -47,6 +47,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ListOpenCalls.class, Role.CONSUME),
           entry(Request.GetPartitionStatus.class, Role.CONSUME),
           entry(Request.GetNodeStatus.class, Role.CONSUME),
+          entry(Request.GetFullPlacement.class, Role.CONSUME),
           entry(Request.GetServices.class, Role.CONSUME),
           entry(Request.GetApplicationStatus.class, Role.CONSUME),
           entry(Request.SetDeployment.class, Role.ADMIN),

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +105,7 @@ public record ClusterReport(
         Deployer.findLatest(applications),
         applications,
         partitions,
-        cluster.groups().stream()
+        cluster.listAllGroups().stream()
             .filter(ClusterStatus.GroupState::underReplicated)
             .map(group -> group.assignment().id())
             .toList(),
@@ -130,7 +131,7 @@ public record ClusterReport(
 
   private static List<Integer> listIds(
       ClusterStatus cluster, Predicate<ClusterStatus.GroupState> filter) {
-    return listPartitionGroups(cluster).stream()
+    return Stream.concat(listPartitionGroups(cluster).stream(), cluster.pendingGroups().stream())
         .filter(filter)
         .map(group -> group.assignment().id())
         .toList();

@@ -124,6 +124,24 @@ final class SplitTest extends SplitScenario {
   }
 
   @Test
+  void subscriptionThatIsCreatedAgainIsHeldInAGrandchildBeforeItClaimsTheChild() {
+    startsConsumer = false;
+    startCluster();
+    String key = findKey("key", MIDDLE_HASH + MIDDLE_HASH / 2, Long.MAX_VALUE);
+    processEvent(key, "before");
+    splitAt(MIDDLE_HASH);
+    splitAt(MIDDLE_HASH + MIDDLE_HASH / 2);
+    processEvent(key, "after");
+    ManualConsumer<String> manual =
+        client.getManualConsumer(LOG, "again").withAssignedPartitions(id -> id < 3);
+    assertThat(consumePartitions(manual, 0, 1, 2)).containsExactly("before", "after");
+
+    awaitResult(client.getAdmin().deleteSubscription(LOG.name(), "again"));
+
+    assertThat(consumePartitions(manual, 2, 0, 1, 2)).containsExactly("before", "after");
+  }
+
+  @Test
   void laggingSubscriptionHoldsNoOtherOne() {
     startCluster();
     awaitResult(client.getManualConsumer(LOG, "lagging").claimPartition(0));
@@ -387,6 +405,18 @@ final class SplitTest extends SplitScenario {
         .stream()
         .map(emit -> emit.value())
         .toList();
+  }
+
+  private List<String> consumePartitions(ManualConsumer<String> manual, int... partitions) {
+    List<String> values = new ArrayList<>();
+    for (int partition : partitions) {
+      Cursor cursor = awaitResult(manual.claimPartition(partition));
+      EmitBatch<String> batch =
+          awaitResult(manual.fetchEmits(partition, cursor, 1 << 20, Duration.ofSeconds(2)));
+      batch.emits().forEach(emit -> values.add(emit.value()));
+      awaitResult(manual.acknowledgeEmits(partition, batch.getNextCursor()));
+    }
+    return values;
   }
 
   private void limitBatchBytes(int fullEntryBytes, int maxBlockBytes) {

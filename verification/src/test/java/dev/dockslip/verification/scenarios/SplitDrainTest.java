@@ -1,0 +1,74 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.Placement.MemberState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The child of an unfinished split is a replica like any other, for the status and for drains. */
+final class SplitDrainTest extends SplitScenario {
+  private static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3);
+
+  @Test
+  void statusCountsTheReplicasOfAPendingChild() {
+    startSlowSplit(FormatVersions.MAX);
+    findFollowers().getFirst().kill();
+    runFor(Duration.ofSeconds(5));
+
+    ClusterStatus status = readStatus();
+    assertThat(status.pendingPartitions()).containsExactly(CHILD);
+    assertThat(status.nodes())
+        .extracting(ClusterStatus.NodeState::replicaCount)
+        .containsExactly(2, 2, 2);
+    assertThat(status.pendingGroups())
+        .singleElement()
+        .matches(ClusterStatus.GroupState::underReplicated);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersions.MIN, FormatVersions.MAX})
+  void nodesThatAreReportedAsDrainedHoldNoChild(int formatVersion) {
+    joiningNodeCount = 3;
+    startSlowSplit(formatVersion);
+    for (int nodeId : FOUNDER_IDS) {
+      awaitResult(client.getClusterAdmin().setMemberState(nodeId, MemberState.DRAINING));
+    }
+
+    for (int nodeId : FOUNDER_IDS) {
+      pollUntil("node " + nodeId + " is drained", () -> readStatus().isDrained(nodeId));
+      assertThat(cluster.findNewestPlacement().listGroups(nodeId)).isEmpty();
+      getNode(nodeId).losePower();
+    }
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+  }
+
+  @Test
+  void splitIsRefusedWhileTheParentIsOnADrainingNode() {
+    joiningNodeCount = 1;
+    startCluster(() -> getNode(4).setDiskSpaceLow(true));
+    runFor(Duration.ofSeconds(3));
+    awaitResult(client.getClusterAdmin().setMemberState(1, MemberState.DRAINING));
+
+    assertThatThrownBy(() -> awaitResult(client.getClusterAdmin().startSplit(MIDDLE_HASH)))
+        .hasMessageContaining("is draining");
+  }
+
+  /** The cutover waits for a call in flight. */
+  private void startSlowSplit(int formatVersion) {
+    services.latency = Duration.ofSeconds(9);
+    startClusterAtFormat(formatVersion);
+    processEvent(MOVED_KEY, "event");
+    runFor(Duration.ofSeconds(3));
+    eventHandler = (context, event) -> context.call("pay", PAYMENTS, event);
+    var _ = submitEvent(KEPT_KEY, "call");
+    startSplit(MIDDLE_HASH);
+  }
+}
