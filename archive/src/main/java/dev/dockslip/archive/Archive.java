@@ -4,7 +4,6 @@ import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.Deployment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -31,6 +30,10 @@ public final class Archive {
   private static final String PLANS = "plans/";
   private static final Pattern CLUSTER_ID =
       Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+  private interface Listing {
+    List<String> listNames(String directory) throws IOException;
+  }
 
   private final ObjectStore store;
   private final UUID clusterId;
@@ -84,11 +87,21 @@ public final class Archive {
     return Timeline.readFrom(readBody(getName(TIMELINES, timelineId)));
   }
 
-  /** Records that a cluster runs in {@code timeline}, unless that is known. */
+  /** Records that a cluster runs in {@code timeline}, unless an earlier start of it is stored. */
   public void addTimeline(Timeline timeline) throws IOException {
     String name = getName(TIMELINES, timeline.id());
-    if (store.getObject(name) == null) {
+    byte[] stored = store.getObject(name);
+    if (stored == null || startsLater(name, stored, timeline.startTimeMillis())) {
       writeBody(name, timeline.writeTo(new ByteWriter()));
+    }
+  }
+
+  /** A damaged object is left for a verification to name, since its start may be far earlier. */
+  private static boolean startsLater(String name, byte[] contents, long timeMillis) {
+    try {
+      return Timeline.readFrom(ObjectFormat.decode(name, contents)).startTimeMillis() > timeMillis;
+    } catch (ArchiveException _) {
+      return false;
     }
   }
 
@@ -120,7 +133,7 @@ public final class Archive {
   public List<Receipt> readReceipts(long timelineId) throws IOException {
     String directory = getReceiptDirectory(timelineId);
     List<Receipt> receipts = new ArrayList<>();
-    for (String name : store.listObjects(directory, "", Integer.MAX_VALUE)) {
+    for (String name : Names.listObjects(store, directory, 1)) {
       Map<Integer, Long> indexes = new TreeMap<>();
       readBody(directory + name)
           .readList(reader -> Map.entry(reader.readVarintAsInt(), reader.readVarint()))
@@ -130,19 +143,26 @@ public final class Archive {
     return receipts;
   }
 
-  /** Each deployment has its own object, so a node that lags overwrites no later one. */
-  public void writeActiveVersion(long timelineId, Deployment deployment) throws IOException {
+  /**
+   * Each deployment has its own object, so a node that lags overwrites no later one.
+   *
+   * @param sequence that of the deployment, or 0 for the configured version of a restored cluster
+   */
+  public void writeActiveVersion(long timelineId, long sequence, String version)
+      throws IOException {
     var _ =
         writeBody(
-            getDeploymentDirectory(timelineId) + Names.formatNumber(deployment.sequence()),
-            new ByteWriter().writeString(deployment.activeVersion()));
+            getDeploymentDirectory(timelineId) + Names.formatNumber(sequence),
+            new ByteWriter().writeString(version));
   }
 
-  /** Returns the application version that was active last, or null if none was deployed. */
-  public @Nullable String findActiveVersion(long timelineId) throws IOException {
-    String directory = getDeploymentDirectory(timelineId);
-    List<String> names = store.listObjects(directory, "", Integer.MAX_VALUE);
-    return names.isEmpty() ? null : readBody(directory + names.getLast()).readString();
+  /** Lists the sequences of the deployments that {@code timelineId} has recorded, oldest first. */
+  public List<Long> listDeploymentSequences(long timelineId) throws IOException {
+    return listIds(Names.formatNumber(timelineId) + "/deployments/");
+  }
+
+  public String readActiveVersion(long timelineId, long sequence) throws IOException {
+    return readBody(getDeploymentDirectory(timelineId) + Names.formatNumber(sequence)).readString();
   }
 
   public String getPlanName(long timelineId) {
@@ -171,7 +191,7 @@ public final class Archive {
   /** Returns the stream with the highest recovery id among those that have a segment, or null. */
   public @Nullable ArchiveStream findLastStream(long timelineId, int partition) throws IOException {
     String directory = getPartitionDirectory(timelineId, partition);
-    for (String name : store.listDirectories(directory).reversed()) {
+    for (String name : Names.listDirectories(store, directory, 1).reversed()) {
       ArchiveStream stream =
           getStream(timelineId, partition, (int) Names.parseNumber(directory, name));
       if (stream.findSegment(Long.MAX_VALUE) != null) {
@@ -202,7 +222,7 @@ public final class Archive {
   public List<ArchiveStream> listStreams(long timelineId, int partition) throws IOException {
     List<ArchiveStream> streams = new ArrayList<>();
     String directory = getPartitionDirectory(timelineId, partition);
-    for (String recovery : store.listDirectories(directory)) {
+    for (String recovery : Names.listDirectories(store, directory, 1)) {
       streams.add(getStream(timelineId, partition, (int) Names.parseNumber(directory, recovery)));
     }
     return streams;
@@ -225,6 +245,19 @@ public final class Archive {
       }
     }
     return names;
+  }
+
+  /** Lists what unfinished writes have left, such as those of a killed node. */
+  public List<String> listIncompleteUploads() throws IOException {
+    return listNamesBelow(clusterId + "/", store::listIncompleteUploads);
+  }
+
+  /** Describes each file that has been renamed or copied from a node's object. None is read. */
+  public List<String> describeRenamedObjects() throws IOException {
+    return listObjectsBelow(clusterId + "/").stream()
+        .filter(name -> Names.isRenamed(name.substring(name.lastIndexOf('/') + 1)))
+        .map(name -> String.valueOf(Names.createForeignNameException(name).getMessage()))
+        .toList();
   }
 
   /** Deletes the objects in the order of {@code names}. */
@@ -254,12 +287,14 @@ public final class Archive {
   }
 
   List<String> listObjectsBelow(String directory) throws IOException {
+    return listNamesBelow(directory, child -> store.listObjects(child, "", Integer.MAX_VALUE));
+  }
+
+  private List<String> listNamesBelow(String directory, Listing listing) throws IOException {
     List<String> names = new ArrayList<>();
-    store
-        .listObjects(directory, "", Integer.MAX_VALUE)
-        .forEach(name -> names.add(directory + name));
+    listing.listNames(directory).forEach(name -> names.add(directory + name));
     for (String child : store.listDirectories(directory)) {
-      names.addAll(listObjectsBelow(directory + child + "/"));
+      names.addAll(listNamesBelow(directory + child + "/", listing));
     }
     return names;
   }
@@ -271,8 +306,18 @@ public final class Archive {
   /** Returns the stored size. */
   int writeBody(String name, ByteWriter body) throws IOException {
     byte[] contents = ObjectFormat.encode(name, body, 0).toByteArray();
-    store.putObject(name, contents);
+    putObject(name, contents);
     return contents.length;
+  }
+
+  /** Only a timeline or a plan starts an archive, so an empty mount point gets no other object. */
+  void putObject(String name, byte[] contents) throws IOException {
+    String directory = clusterId + "/";
+    if (name.startsWith(directory + TIMELINES) || name.startsWith(directory + PLANS)) {
+      store.putObject(name, contents);
+    } else {
+      store.putObjectBelow(directory, name, contents);
+    }
   }
 
   static byte[] checkPresent(String name, byte @Nullable [] contents) throws ArchiveException {
@@ -297,7 +342,7 @@ public final class Archive {
   private List<Long> listIds(String kind) throws IOException {
     String directory = clusterId + "/" + kind;
     List<Long> ids = new ArrayList<>();
-    for (String name : store.listObjects(directory, "", Integer.MAX_VALUE)) {
+    for (String name : Names.listObjects(store, directory, 1)) {
       ids.add(Names.parseNumber(directory, name));
     }
     return ids;

@@ -7,6 +7,7 @@ import dev.dockslip.raft.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,24 @@ public final class ArchiveStream {
     return chain.reversed();
   }
 
+  /** Throws if a segment that ends after the last one has been renamed, which listings skip. */
+  public void checkNoRenamedEnd() throws IOException {
+    SegmentRange last = findSegment(Long.MAX_VALUE);
+    String lastName = last == null ? "~" : SegmentRange.formatStart(last.lastIndex());
+    for (String name : store.listObjects(logDirectory, "", PAGE_SIZE)) {
+      if (Names.isRenamed(name) && name.compareTo(lastName) < 0) {
+        throw Names.createForeignNameException(logDirectory + name);
+      }
+    }
+  }
+
+  /** Returns the segment that precedes {@code range}, or null. */
+  public @Nullable SegmentRange findPreviousSegment(SegmentRange range) throws IOException {
+    return range.isEmpty()
+        ? findSegmentEndingAt(range.lastIndex())
+        : findSegment(range.previousIndex());
+  }
+
   /** Lists all segments, newest first. */
   public List<SegmentRange> listAllSegments() throws IOException {
     return listSegments(Long.MAX_VALUE, Integer.MAX_VALUE);
@@ -113,7 +132,7 @@ public final class ArchiveStream {
   /** Lists the indexes of all checkpoints, newest first. */
   public List<Long> listCheckpointIndexes() throws IOException {
     List<Long> indexes = new ArrayList<>();
-    for (String name : store.listObjects(checkpointDirectory, "", Integer.MAX_VALUE)) {
+    for (String name : Names.listObjects(store, checkpointDirectory, 1)) {
       indexes.add(~Names.parseNumber(checkpointDirectory, name));
     }
     return indexes;
@@ -129,7 +148,7 @@ public final class ArchiveStream {
         .filter(checkpointIndex -> checkpointIndex < index)
         .forEach(checkpointIndex -> names.add(getCheckpointName(checkpointIndex)));
     String rowDirectory = directory + "rows/";
-    for (String upload : store.listDirectories(rowDirectory)) {
+    for (String upload : Names.listDirectories(store, rowDirectory, 2)) {
       if (~Names.parseNumbers(rowDirectory, upload, 2)[0] < index) {
         names.addAll(archive.listObjectsBelow(rowDirectory + upload + "/"));
       }
@@ -203,13 +222,13 @@ public final class ArchiveStream {
 
   public void writeSegment(Segment segment) throws IOException {
     String name = getSegmentName(segment.getRange());
-    store.putObject(name, segment.encode(name));
+    archive.putObject(name, segment.encode(name));
   }
 
   /** Returns the checkpoint with the highest index, up to {@code maxIndex}, or null. */
   public @Nullable CheckpointManifest findCheckpoint(long maxIndex) throws IOException {
     String startAfter = maxIndex == Long.MAX_VALUE ? "" : Names.formatNumber(~(maxIndex + 1));
-    List<String> names = store.listObjects(checkpointDirectory, startAfter, 1);
+    List<String> names = Names.listObjects(store, checkpointDirectory, 1, startAfter, 1);
     return names.isEmpty()
         ? null
         : readCheckpoint(~Names.parseNumber(checkpointDirectory, names.getFirst()));
@@ -228,7 +247,15 @@ public final class ArchiveStream {
         checkpointDirectory + "*", "is missing: no checkpoint has an index up to " + maxIndex);
   }
 
+  /** Writes {@code manifest}, unless the store has lost one of its chunks. */
   public void writeCheckpoint(CheckpointManifest manifest) throws IOException {
+    String chunkDirectory = getChunkDirectory(manifest.checkpoint().index(), manifest.uploadId());
+    Set<String> names = Set.copyOf(store.listObjects(chunkDirectory, "", Integer.MAX_VALUE));
+    for (int number = 0; number < manifest.chunkCount(); number++) {
+      if (!names.contains(Integer.toString(number))) {
+        throw ArchiveException.forObject(chunkDirectory + number, "is missing");
+      }
+    }
     var _ = archive.writeBody(getCheckpointName(manifest.checkpoint().index()), manifest.encode());
   }
 
@@ -253,8 +280,12 @@ public final class ArchiveStream {
   }
 
   private String getChunkName(long index, long uploadId, int number) {
-    return "%srows/%s-%s/%s"
-        .formatted(directory, Names.formatNumber(~index), Names.formatNumber(uploadId), number);
+    return getChunkDirectory(index, uploadId) + number;
+  }
+
+  private String getChunkDirectory(long index, long uploadId) {
+    return "%srows/%s-%s/"
+        .formatted(directory, Names.formatNumber(~index), Names.formatNumber(uploadId));
   }
 
   private byte[] readStart(String name, int length) throws IOException {
@@ -264,7 +295,7 @@ public final class ArchiveStream {
   private List<SegmentRange> listSegments(long maxLastIndex, int limit) throws IOException {
     List<SegmentRange> ranges = new ArrayList<>();
     for (String name :
-        store.listObjects(logDirectory, SegmentRange.formatStart(maxLastIndex), limit)) {
+        Names.listObjects(store, logDirectory, 2, SegmentRange.formatStart(maxLastIndex), limit)) {
       ranges.add(SegmentRange.parseName(logDirectory, name));
     }
     return ranges;

@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
  * @param byteCount the stored size of all chunks
  * @param logOffset the {@link SegmentHeader#endOffset} of the stream when the upload started
  * @param isBase whether the archive may lack the entries up to {@code checkpoint}
- * @param timeMillis when the upload ended
+ * @param timeMillis when the upload started, by a majority's clocks, or 0 if that was unknown
+ * @param requiredIndex the commit index when the stream started. The stream is a backup only once
+ *     it has that entry, because its base can be much older. 0 in the manifests of format 4
  */
 public record CheckpointManifest(
     Checkpoint checkpoint,
@@ -21,7 +23,8 @@ public record CheckpointManifest(
     long byteCount,
     long logOffset,
     boolean isBase,
-    long timeMillis) {
+    long timeMillis,
+    long requiredIndex) {
   static CheckpointManifest readFrom(ByteReader reader) {
     return new CheckpointManifest(
         Checkpoint.readFrom(ByteBuffer.wrap(reader.readBytes())),
@@ -30,7 +33,8 @@ public record CheckpointManifest(
         reader.readVarint(),
         reader.readVarint(),
         reader.readBoolean(),
-        reader.readVarint());
+        reader.readVarint(),
+        reader.hasRemaining() ? reader.readVarint() : 0);
   }
 
   ByteWriter encode() {
@@ -41,6 +45,7 @@ public record CheckpointManifest(
         .writeVarint(byteCount)
         .writeVarint(logOffset)
         .writeBoolean(isBase)
-        .writeVarint(timeMillis);
+        .writeVarint(timeMillis)
+        .writeVarint(requiredIndex);
   }
 }

@@ -42,7 +42,7 @@ public final class ErasureLedger {
   /** Lists the objects, the oldest first. */
   public List<Item> listItems() throws IOException {
     List<Item> items = new ArrayList<>();
-    for (String name : archive.getStore().listObjects(directory, "", Integer.MAX_VALUE)) {
+    for (String name : Names.listObjects(archive.getStore(), directory, 2)) {
       long[] numbers = Names.parseNumbers(directory, name, 2);
       items.add(new Item(directory + name, numbers[0], Instant.ofEpochMilli(numbers[1])));
     }

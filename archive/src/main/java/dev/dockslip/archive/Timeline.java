@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One history of a cluster: from its founding, a recovery or a restore on.
  *
- * @param startTimeMillis about when its first upload began
+ * @param startTimeMillis by a majority's clocks, it had started by then
  * @param partitions the founding ones. Their logs name the children of their splits
  */
 public record Timeline(long id, long startTimeMillis, List<PartitionRange> partitions) {

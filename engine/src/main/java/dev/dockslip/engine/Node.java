@@ -53,6 +53,7 @@ public final class Node {
 
   private final int nodeId;
   private final Placement configuredPlacement;
+  private final String configuredVersion;
   private final NodeSettings settings;
   private final MemoryBudgets memoryBudgets;
   private final NodeApplication application;
@@ -96,6 +97,7 @@ public final class Node {
       NodeEnvironment environment) {
     this.nodeId = nodeId;
     this.configuredPlacement = configuredPlacement;
+    configuredVersion = configuredApplication.version();
     this.settings = settings;
     this.environment = environment;
     memoryBudgets = new MemoryBudgets(settings.maxBufferBytes());
@@ -274,7 +276,9 @@ public final class Node {
     callScheduler.tick();
     deployments.tick(nowNanos);
     if (environment.archive() != null) {
-      environment.archive().recordDeployment(partitions.getPlacement(), nowNanos);
+      environment
+          .archive()
+          .recordDeployment(partitions.getPlacement(), configuredVersion, nowNanos);
     }
     shutdown.tick(nowNanos, partitions.getPlacement());
     controlPlane.tick(nowNanos, shortages::findLowDiskIds);

@@ -3,6 +3,7 @@ package dev.dockslip.server;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.restore.ActiveVersions;
 import dev.dockslip.archive.restore.LaterErasures;
 import dev.dockslip.archive.restore.NodeRestore;
 import dev.dockslip.archive.restore.PartitionPlan;
@@ -20,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,9 +118,10 @@ public final class ClusterRestore implements AutoCloseable {
       checkNode(configuration);
     }
     RestorePlanner planner = createPlanner(target);
+    long startNanos = System.nanoTime();
     RestorePlan plan = planner.createPlan(Instant.now(), new SecureRandom());
     checkPlanFits(plan, configurations);
-    planner.savePlan(plan, this::waitForNextUpload);
+    planner.savePlan(plan, () -> waitForNextUpload(startNanos));
     return plan;
   }
 
@@ -133,7 +134,9 @@ public final class ClusterRestore implements AutoCloseable {
   public void checkPlanFits(RestorePlan plan, List<ServerConfiguration> configurations)
       throws IOException {
     String activeVersion =
-        acceptsOtherApplication ? null : openSource(plan).findActiveVersion(plan.source().id());
+        acceptsOtherApplication
+            ? null
+            : ActiveVersions.findVersion(openSource(plan), plan.source().id());
     for (ServerConfiguration configuration : configurations) {
       var _ = plan.createPlacement(configuration.placement());
       if (activeVersion != null) {
@@ -238,11 +241,10 @@ public final class ClusterRestore implements AutoCloseable {
     return new RestorePlanner(openArchive(location), destination, target);
   }
 
-  private void waitForNextUpload(Instant lastUploadTime) {
-    Duration maxWait = settings.uploads().getMaxSilence();
-    Duration remaining = Duration.between(Instant.now(), lastUploadTime.plus(maxWait));
+  /** The time of the last upload cannot shorten this, because this machine's clock may be fast. */
+  private void waitForNextUpload(long startNanos) {
     try {
-      Thread.sleep(Math.clamp(remaining.toMillis(), 0, maxWait.toMillis()));
+      Thread.sleep(settings.uploads().getMaxSilence().minusNanos(System.nanoTime() - startNanos));
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while waiting for further uploads", exception);

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +44,12 @@ final class DeletedDataPurge {
   private final EventLoop eventLoop;
   private final Executor purgeExecutor;
   private final InstantSource clock;
+  private final long startMillis;
+  private final long startNanos = System.nanoTime();
+
+  /** Has the times of {@link #getSteadyMillis}. */
   private volatile Progress progress;
+
   private boolean isPurgingRows;
   private boolean isStopped;
   private long nextAttemptTime;
@@ -65,15 +71,16 @@ final class DeletedDataPurge {
     this.clock = clock;
     log.enablePurges();
     byte[] stored = log.getMetadata(METADATA_NAME);
+    startMillis = clock.millis();
     progress =
         stored == null
-            ? new Progress(clock.millis(), 0, null)
-            : Json.decode(stored, Progress.class);
+            ? new Progress(startMillis, 0, null)
+            : replaceFutureTimes(Json.decode(stored, Progress.class));
   }
 
   /** Returns the age of the oldest deleted data that the node may still store. Thread-safe. */
   double getLagSeconds() {
-    return (clock.millis() - progress.purgedTime()) / 1000.0;
+    return (getSteadyMillis() - progress.purgedTime()) / 1000.0;
   }
 
   /** Starts the cycles. Called on the event loop. */
@@ -82,7 +89,7 @@ final class DeletedDataPurge {
       return;
     }
     eventLoop.schedule(POLL_INTERVAL.toNanos(), () -> poll(node));
-    long now = clock.millis();
+    long now = getSteadyMillis();
     LogMark mark = progress.mark();
     if (mark == null) {
       // A replica that lags, or is only kept, may have rows that its group has deleted.
@@ -105,7 +112,7 @@ final class DeletedDataPurge {
       nextWarningTime = now + WARNING_INTERVAL.toMillis();
       LOGGER.warn(
           "This node has missed erasure.deadline: data that was deleted since {} may still be stored, because {}",
-          Instant.ofEpochMilli(progress.purgedTime()),
+          Instant.ofEpochMilli(clock.millis() - (now - progress.purgedTime())),
           describeWait(now));
     }
   }
@@ -113,6 +120,21 @@ final class DeletedDataPurge {
   /** Called on the event loop, before the log is closed. */
   void stop() {
     isStopped = true;
+  }
+
+  /** Follows the monotonic clock, so that the wall clock measures only the node's downtime. */
+  private long getSteadyMillis() {
+    return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /** A time in the future shows that a clock was or is wrong. The cycle is then due at once. */
+  private Progress replaceFutureTimes(Progress stored) {
+    if (Math.max(stored.purgedTime(), stored.markTime()) <= startMillis) {
+      return stored;
+    }
+    long dueTime = startMillis - deadline.toMillis() / CYCLES_PER_DEADLINE;
+    long lastCycleMillis = stored.mark() == null ? 0 : stored.markTime() - stored.purgedTime();
+    return new Progress(dueTime - Math.max(0, lastCycleMillis), dueTime, stored.mark());
   }
 
   private String describeWait(long now) {
@@ -128,7 +150,7 @@ final class DeletedDataPurge {
   private void finishCycle(boolean isComplete) {
     isPurgingRows = false;
     if (!isComplete) {
-      nextAttemptTime = clock.millis() + deadline.toMillis() / RETRIES_PER_DEADLINE;
+      nextAttemptTime = getSteadyMillis() + deadline.toMillis() / RETRIES_PER_DEADLINE;
     } else if (!isStopped) {
       saveProgress(new Progress(progress.markTime(), 0, null));
     }
@@ -136,7 +158,14 @@ final class DeletedDataPurge {
 
   private void saveProgress(Progress next) {
     progress = next;
-    log.putMetadata(METADATA_NAME, Json.encode(next));
+    long offset = clock.millis() - getSteadyMillis();
+    log.putMetadata(
+        METADATA_NAME,
+        Json.encode(
+            new Progress(
+                next.purgedTime() + offset,
+                next.mark() == null ? 0 : next.markTime() + offset,
+                next.mark())));
     log.flush();
   }
 }

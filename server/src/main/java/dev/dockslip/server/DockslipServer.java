@@ -336,7 +336,7 @@ public final class DockslipServer implements AutoCloseable {
         shortageSampler::getMaxRowBytes,
         diskUsageSampler::getDiskUsage,
         spans == null ? InvocationTracer.OFF : spans.createInvocationTracer(),
-        openArchive(wallClockNanos),
+        openArchive(),
         this::haltAfterFatalError);
   }
 
@@ -351,7 +351,7 @@ public final class DockslipServer implements AutoCloseable {
     return spans;
   }
 
-  private @Nullable LogArchive openArchive(LongSupplier wallClockNanos) {
+  private @Nullable LogArchive openArchive() {
     ArchiveSettings settings = configuration.archive();
     if (settings == null) {
       return null;
@@ -366,7 +366,6 @@ public final class DockslipServer implements AutoCloseable {
             startThreadPool("archive", ARCHIVE_THREAD_COUNT),
             startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT),
             startThreadPool("archive-journals", ARCHIVE_THREAD_COUNT),
-            wallClockNanos,
             new SplittableRandom(new SecureRandom().nextLong())));
   }
 

@@ -3,10 +3,12 @@ package dev.dockslip.archive.maintenance;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.Timeline;
+import dev.dockslip.archive.restore.FirstBackup;
 import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
+import dev.dockslip.archive.restore.TimelineHistory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,11 +41,27 @@ public final class ArchiveExpiry {
           "the restore by plan %s has not started its cluster, and may need old objects; finish it, or delete %s"
               .formatted(Timeline.formatId(lastUsedId), archive.getPlanName(lastUsedId)));
     }
-    List<Long> timelineIds = archive.listTimelineIds();
-    if (archive.readTimeline(timelineIds.getFirst()).startTimeMillis() > time.toEpochMilli()) {
+    // A write that is in progress ends before the second listing, or else is repeated.
+    List<String> names = new ArrayList<>(archive.listIncompleteUploads());
+    List<String> expiredNames = listObjectsBefore(archive, time, partitionExecutor, readExecutor);
+    if (!names.isEmpty()) {
+      names.retainAll(archive.listIncompleteUploads());
+    }
+    names.addAll(expiredNames);
+    return names;
+  }
+
+  private static List<String> listObjectsBefore(
+      Archive archive, Instant time, Executor partitionExecutor, Executor readExecutor)
+      throws IOException {
+    List<Timeline> candidates = TimelineHistory.listCandidates(archive, time);
+    if (candidates.isEmpty()) {
       return List.of();
     }
-    RestorePlan plan = RestorePlanner.previewPlan(archive, new RestoreTarget(null, null, time));
+    Timeline kept = candidates.getFirst();
+    new FirstBackup(archive, kept).checkComplete();
+    RestorePlan plan =
+        RestorePlanner.previewPlan(archive, new RestoreTarget(null, kept.id(), time));
     plan.verifyObjects(archive, partitionExecutor, readExecutor);
 
     long keptId = plan.source().id();

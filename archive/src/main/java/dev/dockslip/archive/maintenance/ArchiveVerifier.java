@@ -62,6 +62,7 @@ public final class ArchiveVerifier {
       Archive archive, Instant minErasureTime, Executor partitionExecutor, Executor readExecutor)
       throws IOException {
     ArchiveVerifier verifier = new ArchiveVerifier(archive, minErasureTime);
+    verifier.problems.addAll(archive.describeRenamedObjects());
     for (long planId : archive.listPlanIds()) {
       verifier.checkObject(() -> RestorePlan.load(archive, planId));
     }
@@ -82,6 +83,9 @@ public final class ArchiveVerifier {
   private void verifyTimeline(long timelineId) throws IOException {
     checkObject(() -> archive.readTimeline(timelineId));
     runCheck(() -> objectCount += archive.readReceipts(timelineId).size());
+    for (long sequence : archive.listDeploymentSequences(timelineId)) {
+      checkObject(() -> archive.readActiveVersion(timelineId, sequence));
+    }
     for (ArchiveStream stream : archive.listStreams(timelineId)) {
       runCheck(() -> verifyStream(stream));
       runCheck(() -> verifyErasures(stream));

@@ -26,6 +26,9 @@ final class LostObjectCheck {
             "is missing, but timeline %s has objects. %s".formatted(Timeline.formatId(id), REMEDY));
       }
     }
+    for (ArchiveStream stream : archive.listStreams(timelineId)) {
+      stream.checkNoRenamedEnd();
+    }
     for (Receipt receipt : archive.readReceipts(timelineId)) {
       for (Map.Entry<Integer, Long> confirmed : receipt.archivedIndexes().entrySet()) {
         ArchiveStream stream = archive.findLastStream(timelineId, confirmed.getKey());

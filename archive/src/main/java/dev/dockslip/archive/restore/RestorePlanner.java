@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +35,11 @@ public final class RestorePlanner {
   private final RestoreTarget target;
   private final Timeline timeline;
   private final boolean isLatestPoint;
+  private final FirstBackup firstBackup;
+
+  /** A cluster that still runs is in the last timeline, whichever one is restored. */
+  private final Map<Integer, StreamEnd> lastTimelineEnds;
+
   private final Map<Integer, StreamEnd> streamEnds = new TreeMap<>();
 
   /** Whether the cut precedes a split only because the child's first backup is too late for it. */
@@ -53,12 +57,18 @@ public final class RestorePlanner {
     this.destination = destination;
     this.target = target;
     timeline = chooseTimeline();
+    lastTimelineEnds = findStreamEnds(source.findLastTimelineId());
     isLatestPoint =
         target.sourceLocation() == null
             && target.time() == null
             && timeline.id() == source.findLastTimelineId();
     if (isLatestPoint) {
       LostObjectCheck.checkTimeline(source, timeline.id());
+    }
+    firstBackup = new FirstBackup(source, timeline);
+    // An operator who names the timeline gets what it has, with all calls suspended.
+    if (target.timelineId() == null) {
+      firstBackup.checkComplete();
     }
     for (Timeline.PartitionRange partition : timeline.partitions()) {
       streamEnds.put(partition.id(), readStreamEnd(partition.id()));
@@ -84,6 +94,7 @@ public final class RestorePlanner {
     }
     boolean isComplete =
         isLatestPoint
+            && firstBackup.isCoveredBy(partitions)
             && !hasOmittedChild
             && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap)
             && partitions.stream()
@@ -102,26 +113,22 @@ public final class RestorePlanner {
   /**
    * Stores {@code plan}. If it supersedes a cluster in the same archive, that must have stopped.
    *
-   * @param silenceWaiter takes the time of the last upload, and returns once a running cluster
-   *     would have made another
+   * @param silenceWaiter returns once a running cluster would have made an upload since the
+   *     construction of this planner
    */
-  public void savePlan(RestorePlan plan, Consumer<Instant> silenceWaiter) throws IOException {
+  public void savePlan(RestorePlan plan, Runnable silenceWaiter) throws IOException {
     if (target.sourceLocation() != null) {
       plan.save(destination);
+      ActiveVersions.copyVersion(plan, source, destination);
       return;
     }
-    // The cluster that may still run is in the last timeline, whichever one is restored.
-    Timeline last = source.readTimeline(source.findLastTimelineId());
-    Map<Integer, StreamEnd> ends = last.id() == timeline.id() ? streamEnds : findStreamEnds(last);
-    silenceWaiter.accept(
-        Instant.ofEpochMilli(
-            ends.values().stream().mapToLong(StreamEnd::completeTimeMillis).max().orElse(0)));
-    checkUnchanged(last, ends);
+    silenceWaiter.run();
+    checkUnchanged();
     plan.save(destination);
     // A node looks for a plan after its uploads, and this looks for uploads after the plan. So a
     // call that waits for the archive is either in the cut, or is never sent by the old cluster.
     try {
-      checkUnchanged(last, ends);
+      checkUnchanged();
     } catch (IOException exception) {
       destination.deletePlan(plan.timelineId());
       throw exception;
@@ -142,11 +149,14 @@ public final class RestorePlanner {
     if (requestedId != null || target.time() == null) {
       return source.readTimeline(Objects.requireNonNullElse(requestedId, ids.getLast()));
     }
-    for (long id : ids.reversed()) {
-      Timeline candidate = source.readTimeline(id);
-      if (candidate.startTimeMillis() <= target.time().toEpochMilli()) {
-        return candidate;
-      }
+    List<Timeline> candidates = TimelineHistory.listCandidates(source, target.time());
+    if (candidates.size() > 1) {
+      throw new ArchiveException(
+          "the timelines %s may each have run at %s; choose one with --timeline"
+              .formatted(formatIds(candidates.stream().map(Timeline::id).toList()), target.time()));
+    }
+    if (!candidates.isEmpty()) {
+      return candidates.getFirst();
     }
     throw new ArchiveException(
         "the archive starts at %s, after %s"
@@ -171,34 +181,24 @@ public final class RestorePlanner {
     SegmentRange range = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
     return stream == null || range == null
         ? null
-        : new StreamEnd(stream, range, readCompleteTime(stream, range));
+        : new StreamEnd(stream, range, StreamCursor.readCompleteTime(stream, range));
   }
 
-  /** An earlier point can be restored although the last segment is damaged. */
-  private static long readCompleteTime(ArchiveStream stream, SegmentRange range)
-      throws IOException {
-    try {
-      return stream.readSegmentHeader(range).completeTimeMillis();
-    } catch (ArchiveException _) {
-      return 0;
-    }
-  }
-
-  private Map<Integer, StreamEnd> findStreamEnds(Timeline other) throws IOException {
+  private Map<Integer, StreamEnd> findStreamEnds(long timelineId) throws IOException {
     Map<Integer, StreamEnd> ends = new TreeMap<>();
-    for (Timeline.PartitionRange partition : other.partitions()) {
-      StreamEnd end = findStreamEnd(other.id(), partition.id());
+    for (int partition : source.listPartitionIds(timelineId)) {
+      StreamEnd end = findStreamEnd(timelineId, partition);
       if (end != null) {
-        ends.put(partition.id(), end);
+        ends.put(partition, end);
       }
     }
     return ends;
   }
 
-  private void checkUnchanged(Timeline last, Map<Integer, StreamEnd> expectedEnds)
-      throws IOException {
-    for (Map.Entry<Integer, StreamEnd> end : findStreamEnds(last).entrySet()) {
-      StreamEnd expected = expectedEnds.get(end.getKey());
+  private void checkUnchanged() throws IOException {
+    for (Map.Entry<Integer, StreamEnd> end :
+        findStreamEnds(source.findLastTimelineId()).entrySet()) {
+      StreamEnd expected = lastTimelineEnds.get(end.getKey());
       if (expected == null
           || !expected.range().equals(end.getValue().range())
           || expected.completeTimeMillis() != end.getValue().completeTimeMillis()) {

@@ -7,6 +7,7 @@ import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.Segment;
+import dev.dockslip.archive.SegmentHeader;
 import dev.dockslip.archive.SegmentRange;
 import java.io.IOException;
 import java.time.Instant;
@@ -58,7 +59,9 @@ final class StreamCursor {
     while (low <= high) {
       long middle = (low + high) >>> 1;
       SegmentRange range = stream.findSegment(middle);
-      if (range != null && range.isEmpty() && startsAfter(stream, range, time)) {
+      if (range != null
+          && range.isEmpty()
+          && (findHeader(stream, range) == null || startsAfter(stream, range, time))) {
         // An idle partition's empty segment hides the one that ends with the same index.
         range = Objects.requireNonNullElse(stream.findSegmentEndingAt(range.lastIndex()), range);
       }
@@ -82,22 +85,67 @@ final class StreamCursor {
                       stream.readSegmentHeader(requireNonNull(after)).getPrevious().timeMillis()),
                   time));
     }
-    StreamCursor cursor =
-        new StreamCursor(partition, stream, last.lastIndex(), stream.readSegment(before));
+    Segment segment;
+    try {
+      segment = stream.readSegment(before);
+    } catch (ArchiveException damage) {
+      SegmentRange previous = stream.findPreviousSegment(before);
+      if (previous == null || !isCompleteAfter(stream, previous, time)) {
+        throw damage;
+      }
+      return new StreamCursor(partition, stream, last.lastIndex(), stream.readSegment(previous))
+          .moveBackTo(time);
+    }
+    StreamCursor cursor = new StreamCursor(partition, stream, last.lastIndex(), segment);
     if (after != null
         && after.previousIndex() > before.lastIndex()
         && cursor.getPoint().entry().timeMillis() <= time.toEpochMilli()) {
       cursor.checkIsBase(after.previousIndex());
     }
-    while (cursor.getPoint().entry().timeMillis() > time.toEpochMilli()) {
-      cursor.moveBack("its time is after " + time);
-    }
-    return cursor;
+    return cursor.moveBackTo(time);
   }
 
+  /** Returns the complete time of a segment, or 0 if it is damaged. */
+  static long readCompleteTime(ArchiveStream stream, SegmentRange range) throws IOException {
+    SegmentHeader header = findHeader(stream, range);
+    return header == null ? 0 : header.completeTimeMillis();
+  }
+
+  /** A damaged segment is after {@code time} if the ones before it have all entries up to then. */
   private static boolean startsAfter(ArchiveStream stream, SegmentRange range, Instant time)
       throws IOException {
-    return stream.readSegmentHeader(range).getPrevious().timeMillis() > time.toEpochMilli();
+    SegmentHeader header = findHeader(stream, range);
+    return header == null
+        ? isCompleteAfter(stream, range, time)
+        : header.getPrevious().timeMillis() > time.toEpochMilli();
+  }
+
+  /** Returns whether the last intact segment up to {@code range} is complete past {@code time}. */
+  private static boolean isCompleteAfter(ArchiveStream stream, SegmentRange range, Instant time)
+      throws IOException {
+    for (SegmentRange next = range; next != null; next = stream.findPreviousSegment(next)) {
+      SegmentHeader header = findHeader(stream, next);
+      if (header != null) {
+        return header.completeTimeMillis() > time.toEpochMilli();
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable SegmentHeader findHeader(ArchiveStream stream, SegmentRange range)
+      throws IOException {
+    try {
+      return stream.readSegmentHeader(range);
+    } catch (ArchiveException _) {
+      return null;
+    }
+  }
+
+  private StreamCursor moveBackTo(Instant time) throws IOException {
+    while (getPoint().entry().timeMillis() > time.toEpochMilli()) {
+      moveBack("its time is after " + time);
+    }
+    return this;
   }
 
   LogPoint getPoint() {

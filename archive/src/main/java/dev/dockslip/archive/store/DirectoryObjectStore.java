@@ -8,10 +8,13 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -29,9 +32,14 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] contents) throws IOException {
+    putObjectBelow("", name, contents);
+  }
+
+  @Override
+  public void putObjectBelow(String ancestor, String name, byte[] contents) throws IOException {
     Path file = resolveName(name);
     Path directory = requireNonNull(file.getParent());
-    DurableFiles.createDirectories(directory);
+    createDirectories(root.resolve(ancestor), directory);
     Path temporaryFile = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
     try {
       Files.write(temporaryFile, contents);
@@ -74,18 +82,18 @@ public final class DirectoryObjectStore implements ObjectStore {
   @Override
   public List<String> listObjects(String directory, String startAfter, int limit)
       throws IOException {
-    Path path = resolveName(directory);
-    return listChildren(path).stream()
-        .filter(name -> name.compareTo(startAfter) > 0 && Files.isRegularFile(path.resolve(name)))
-        .limit(limit)
-        .toList();
+    return listChildren(directory, startAfter, limit, /* isDirectory= */ false);
   }
 
   @Override
   public List<String> listDirectories(String directory) throws IOException {
-    Path path = resolveName(directory);
-    return listChildren(path).stream()
-        .filter(name -> Files.isDirectory(path.resolve(name)))
+    return listChildren(directory, "", Integer.MAX_VALUE, /* isDirectory= */ true);
+  }
+
+  @Override
+  public List<String> listIncompleteUploads(String directory) throws IOException {
+    return listNames(resolveName(directory)).stream()
+        .filter(name -> name.startsWith(TEMPORARY_PREFIX))
         .toList();
   }
 
@@ -94,15 +102,70 @@ public final class DirectoryObjectStore implements ObjectStore {
     return root.toString();
   }
 
-  private static List<String> listChildren(Path directory) throws IOException {
-    try (Stream<Path> children = Files.list(directory)) {
-      return children
-          .map(child -> child.getFileName().toString())
-          .filter(name -> !name.startsWith(TEMPORARY_PREFIX))
-          .sorted()
-          .toList();
+  /** Creates one level at a time, so that no step can create {@code ancestor}. */
+  private static void createDirectories(Path ancestor, Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
+    if (directory.equals(ancestor)) {
+      throw new IOException(ancestor + " does not exist; mount the archive's volume");
+    }
+    Path parent = requireNonNull(directory.getParent());
+    createDirectories(ancestor, parent);
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException _) {
+      // Another writer has created it.
+    }
+    DurableFiles.syncPath(parent);
+  }
+
+  /** No object's name starts with a dot, so the hidden files of other programs are not read. */
+  private List<String> listChildren(
+      String directory, String startAfter, int limit, boolean isDirectory) throws IOException {
+    Path path = resolveName(directory);
+    List<String> names = new ArrayList<>();
+    for (String name : listNames(path)) {
+      if (names.size() == limit) {
+        break;
+      }
+      if (!name.startsWith(".")
+          && name.compareTo(startAfter) > 0
+          && hasType(path.resolve(name), isDirectory)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Unlike {@link Files#isDirectory}, it throws after an I/O error. */
+  private static boolean hasType(Path path, boolean isDirectory) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory() == isDirectory;
     } catch (NoSuchFileException _) {
-      return List.of();
+      // A link's target is absent, or the file has been deleted since the listing.
+      return !isDirectory && Files.isSymbolicLink(path);
+    }
+  }
+
+  /** The parent's listing confirms an absence, because an NFS client caches failed lookups. */
+  private List<String> listNames(Path directory) throws IOException {
+    try {
+      return readDirectory(directory);
+    } catch (NoSuchFileException absence) {
+      if (directory.equals(root)) {
+        throw absence;
+      }
+      boolean exists =
+          listNames(requireNonNull(directory.getParent()))
+              .contains(directory.getFileName().toString());
+      return exists ? readDirectory(directory) : List.of();
+    }
+  }
+
+  private static List<String> readDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.map(child -> child.getFileName().toString()).sorted().toList();
     } catch (UncheckedIOException exception) {
       throw new IOException("cannot list " + directory, exception);
     }

@@ -1,10 +1,14 @@
 package dev.dockslip.archive.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +16,20 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects under a prefix of a bucket, in Amazon S3 or a compatible store. */
@@ -51,19 +58,31 @@ public final class S3ObjectStore implements ObjectStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Also ends a blocked write, which the socket's timeout does not. */
+  /**
+   * Also ends a blocked write, which the socket's timeout does not. That needs an HTTP client that
+   * closes the TCP socket: the orderly close of a TLS socket waits for its blocked writer.
+   */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The callers' threads bound the requests, so none waits for a connection. */
+  private static final int MAX_CONNECTION_COUNT = 1024;
 
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final Settings settings;
+  private final Duration attemptTimeout;
 
   /** Created on first use, because the search for a region can block and fail. Guarded by this. */
   private @Nullable S3Client client;
 
   public S3ObjectStore(Settings settings) {
+    this(settings, ATTEMPT_TIMEOUT);
+  }
+
+  S3ObjectStore(Settings settings, Duration attemptTimeout) {
     this.settings = settings;
+    this.attemptTimeout = attemptTimeout;
   }
 
   @Override
@@ -92,7 +111,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getRange(String name, int offset, int length) throws IOException {
-    return readObject(name, "bytes=%d-%d".formatted(offset, (long) offset + length - 1));
+    return readObject(name, "bytes=%s-%s".formatted(offset, (long) offset + length - 1));
   }
 
   @Override
@@ -118,12 +137,23 @@ public final class S3ObjectStore implements ObjectStore {
     return callStore(
         "list",
         directory,
-        s3 ->
-            s3.listObjectsV2Paginator(request).contents().stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .filter(name -> !name.isEmpty())
-                .limit(limit)
-                .toList());
+        s3 -> {
+          List<String> names = new ArrayList<>();
+          String previous = request.startAfter() == null ? "" : request.startAfter();
+          for (ListObjectsV2Response page : s3.listObjectsV2Paginator(request)) {
+            for (S3Object object : checkPage(page).contents()) {
+              checkOrder(prefix, previous, object.key());
+              previous = object.key();
+              if (!previous.equals(prefix) && names.size() < limit) {
+                names.add(previous.substring(prefix.length()));
+              }
+            }
+            if (names.size() == limit) {
+              break;
+            }
+          }
+          return names;
+        });
   }
 
   @Override
@@ -133,7 +163,8 @@ public final class S3ObjectStore implements ObjectStore {
         "list",
         directory,
         s3 ->
-            s3.listObjectsV2Paginator(startListing(prefix).build()).commonPrefixes().stream()
+            s3.listObjectsV2Paginator(startListing(prefix).build()).stream()
+                .flatMap(page -> checkPage(page).commonPrefixes().stream())
                 .map(CommonPrefix::prefix)
                 .map(name -> name.substring(prefix.length(), name.length() - 1))
                 .sorted()
@@ -150,6 +181,24 @@ public final class S3ObjectStore implements ObjectStore {
   @Override
   public String toString() {
     return "s3://" + settings.bucket() + "/" + settings.prefix();
+  }
+
+  /** The SDK takes any body with status 200, such as a proxy's HTML, for an empty listing. */
+  private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+    String token = page.nextContinuationToken();
+    if (page.isTruncated() == null || (page.isTruncated() && (token == null || token.isEmpty()))) {
+      throw SdkClientException.create("the response is not a complete ListObjectsV2 result");
+    }
+    return page;
+  }
+
+  private static void checkOrder(String prefix, String previous, String key) {
+    if (!key.startsWith(prefix)
+        || Arrays.compareUnsigned(key.getBytes(UTF_8), previous.getBytes(UTF_8)) <= 0) {
+      throw SdkClientException.create(
+          "the store lists %s after '%s', expected the keys of the prefix in ascending order"
+              .formatted(key, previous));
+    }
   }
 
   private ListObjectsV2Request.Builder startListing(String prefix) {
@@ -192,10 +241,12 @@ public final class S3ObjectStore implements ObjectStore {
       S3ClientBuilder builder =
           S3Client.builder()
               .httpClientBuilder(
-                  UrlConnectionHttpClient.builder()
+                  Apache5HttpClient.builder()
+                      .maxConnections(MAX_CONNECTION_COUNT)
+                      .expectContinueEnabled(false)
                       .connectionTimeout(CONNECT_TIMEOUT)
                       .socketTimeout(READ_TIMEOUT))
-              .overrideConfiguration(override -> override.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+              .overrideConfiguration(override -> override.apiCallAttemptTimeout(attemptTimeout))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
       if (settings.endpoint() != null) {

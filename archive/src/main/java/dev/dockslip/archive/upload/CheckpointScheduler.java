@@ -3,6 +3,7 @@ package dev.dockslip.archive.upload;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.engine.replication.ClockBounds;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,10 @@ final class CheckpointScheduler {
   private final UploadSource source;
   private CheckpointManifest lastManifest;
   private @Nullable CheckpointUpload upload;
+
+  /** When this scheduler has uploaded {@link #lastManifest}, or null if it has not. */
+  private @Nullable Long lastUploadNanos;
+
   private long requestedIndex;
   private long nextAttemptNanos;
 
@@ -43,10 +48,7 @@ final class CheckpointScheduler {
         Math.max(
             LOG_BYTES_PER_CHECKPOINT_BYTE * lastManifest.byteCount(),
             node.settings.getMinCheckpointIntervalBytes());
-    boolean isOutdated =
-        index > lastManifest.checkpoint().index()
-            && node.environment.getWallClockMillis() - lastManifest.timeMillis()
-                >= node.settings.getMaxCheckpointAgeMillis();
+    boolean isOutdated = index > lastManifest.checkpoint().index() && hasMaxAge();
     if ((offset - lastManifest.logOffset() < intervalBytes && !isOutdated)
         || node.checkpointUploadCount > 0
         || node.environment.eventLoop().getNanoTime() - nextAttemptNanos < 0) {
@@ -66,7 +68,11 @@ final class CheckpointScheduler {
               source,
               offset,
               /* isBase= */ false,
-              result -> lastManifest = result.manifest(),
+              lastManifest.requiredIndex(),
+              result -> {
+                lastManifest = result.manifest();
+                lastUploadNanos = node.environment.eventLoop().getNanoTime();
+              },
               this::onFailure);
       upload.start();
     }
@@ -76,6 +82,18 @@ final class CheckpointScheduler {
     if (upload != null) {
       upload.cancel();
     }
+  }
+
+  /** A manifest's time in the future is from a wrong clock, and says nothing about its age. */
+  private boolean hasMaxAge() {
+    long nowNanos = node.environment.eventLoop().getNanoTime();
+    long maxAgeMillis = node.settings.getMaxCheckpointAgeMillis();
+    if (lastUploadNanos != null) {
+      return TimeUnit.NANOSECONDS.toMillis(nowNanos - lastUploadNanos) >= maxAgeMillis;
+    }
+    ClockBounds bounds = source.findClockBounds();
+    return bounds != null
+        && Math.abs(bounds.getLatestMillis(nowNanos) - lastManifest.timeMillis()) >= maxAgeMillis;
   }
 
   private void onFailure(Exception failure) {

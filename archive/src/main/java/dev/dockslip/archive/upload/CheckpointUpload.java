@@ -4,6 +4,7 @@ import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.SnapshotChunk;
 import dev.dockslip.storage.state.SnapshotReader;
@@ -30,6 +31,8 @@ final class CheckpointUpload {
   private final long uploadId;
   private final long logOffset;
   private final boolean isBase;
+  private final long requiredIndex;
+  private final long timeMillis;
   private final Consumer<Result> resultHandler;
   private final Consumer<Exception> failureHandler;
   private final PartitionSummary summary = new PartitionSummary();
@@ -46,6 +49,7 @@ final class CheckpointUpload {
       UploadSource source,
       long logOffset,
       boolean isBase,
+      long requiredIndex,
       Consumer<Result> resultHandler,
       Consumer<Exception> failureHandler) {
     this.node = node;
@@ -53,6 +57,10 @@ final class CheckpointUpload {
     this.source = source;
     this.logOffset = logOffset;
     this.isBase = isBase;
+    this.requiredIndex = requiredIndex;
+    ClockBounds bounds = source.findClockBounds();
+    timeMillis =
+        bounds == null ? 0 : bounds.getEarliestMillis(node.environment.eventLoop().getNanoTime());
     this.resultHandler = resultHandler;
     this.failureHandler = failureHandler;
     uploadId = node.environment.random().nextLong();
@@ -98,7 +106,8 @@ final class CheckpointUpload {
             byteCount,
             logOffset,
             isBase,
-            node.environment.getWallClockMillis());
+            timeMillis,
+            requiredIndex);
     stream.writeCheckpoint(manifest);
     return Optional.of(manifest);
   }

@@ -1,7 +1,6 @@
 package dev.dockslip.archive.upload;
 
 import dev.dockslip.archive.Archive;
-import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.ArchivedLogReader;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** One node's access to its cluster's archive. */
 public final class NodeArchive implements LogArchive {
@@ -58,9 +56,7 @@ public final class NodeArchive implements LogArchive {
   @Override
   public LogUploader createUploader(
       Placement placement, int partition, long term, UploadSource source) {
-    long nowMillis = TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong());
-    return new PartitionUploader(
-        this, Timeline.create(placement, nowMillis), partition, Terms.getRecoveryId(term), source);
+    return new PartitionUploader(this, placement, partition, Terms.getRecoveryId(term), source);
   }
 
   @Override
@@ -112,8 +108,8 @@ public final class NodeArchive implements LogArchive {
   }
 
   @Override
-  public void recordDeployment(Placement placement, long nowNanos) {
-    deployments.tick(placement, nowNanos);
+  public void recordDeployment(Placement placement, String configuredVersion, long nowNanos) {
+    deployments.tick(placement, configuredVersion, nowNanos);
   }
 
   @Override

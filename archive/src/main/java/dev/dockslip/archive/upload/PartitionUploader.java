@@ -13,6 +13,8 @@ import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.Checkpoint;
@@ -42,7 +44,12 @@ final class PartitionUploader implements LogUploader {
 
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final String NO_BASE = "its first checkpoint is still being uploaded";
+
+  /** A request that takes longer is reported, although the store's client still waits for it. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final String NO_BASE =
+      "its first checkpoint is still being uploaded, or the log since";
 
   /** The end of the stream. See {@link SegmentHeader} for the last two components. */
   private record Tail(SegmentRange range, LogPoint point, long completeTimeMillis, long offset) {
@@ -68,7 +75,9 @@ final class PartitionUploader implements LogUploader {
   }
 
   private final NodeArchive node;
-  private final Timeline timeline;
+  private final long timelineId;
+  private final TimelineStart timelineStart;
+  private final long startNanos;
   private final int partition;
   private final ArchiveStream stream;
   private final UploadSource source;
@@ -83,18 +92,28 @@ final class PartitionUploader implements LogUploader {
   /** Whether the last segment was full, and so ended before the commit index. */
   private boolean isBehind;
 
+  private boolean isNewStream;
+
+  /** See {@link CheckpointManifest#requiredIndex}. */
+  private long requiredIndex;
+
+  /** When the request in progress began, or null if there is none. */
+  private @Nullable Long requestNanos;
+
   private long lastUploadNanos;
   private long retryDelayNanos;
   private long nextAttemptNanos;
 
   PartitionUploader(
-      NodeArchive node, Timeline timeline, int partition, int recoveryId, UploadSource source) {
+      NodeArchive node, Placement placement, int partition, int recoveryId, UploadSource source) {
     this.node = node;
-    this.timeline = timeline;
+    timelineId = placement.timelineId();
     this.partition = partition;
     this.source = source;
-    stream = node.archive.getStream(timeline.id(), partition, recoveryId);
-    nextAttemptNanos = getNanoTime();
+    stream = node.archive.getStream(timelineId, partition, recoveryId);
+    startNanos = getNanoTime();
+    nextAttemptNanos = startNanos;
+    timelineStart = new TimelineStart(node.archive, placement, startNanos);
   }
 
   @Override
@@ -103,7 +122,7 @@ final class PartitionUploader implements LogUploader {
       return;
     }
     switch (state) {
-      case UNVERIFIED -> runRequest(this::readStream, this::verifyStream, () -> {});
+      case UNVERIFIED -> startVerification();
       case NEEDS_BASE -> uploadBase();
       case UPLOADING -> uploadSegmentIfDue(requireNonNull(tail), isUrgent);
     }
@@ -111,7 +130,18 @@ final class PartitionUploader implements LogUploader {
 
   @Override
   public String describeProblem() {
-    return problem.isEmpty() && state == State.NEEDS_BASE ? NO_BASE : problem;
+    if (isStalled()) {
+      return "the store has not answered for %s s"
+          .formatted(TimeUnit.NANOSECONDS.toSeconds(getNanoTime() - requireNonNull(requestNanos)));
+    }
+    boolean lacksBackup =
+        state == State.NEEDS_BASE || (tail != null && tail.getIndex() < requiredIndex);
+    return problem.isEmpty() && lacksBackup ? NO_BASE : problem;
+  }
+
+  @Override
+  public boolean isUploading() {
+    return problem.isEmpty() && state != State.NEEDS_BASE && !isStalled();
   }
 
   @Override
@@ -120,13 +150,25 @@ final class PartitionUploader implements LogUploader {
     cancelCheckpoints();
   }
 
-  private Optional<StoredStream> readStream() throws IOException {
+  private boolean isStalled() {
+    return requestNanos != null && getNanoTime() - requestNanos > STALL_NANOS;
+  }
+
+  /** A new leader's first pongs take a moment, which is not worth a reported failure. */
+  private void startVerification() {
+    ClockBounds bounds = source.findClockBounds();
+    if (bounds != null || getNanoTime() - startNanos > MAX_RETRY_DELAY_NANOS) {
+      runRequest(() -> readStream(bounds), this::verifyStream, () -> {});
+    }
+  }
+
+  private Optional<StoredStream> readStream(@Nullable ClockBounds bounds) throws IOException {
     checkTimeline();
-    ArchiveStream lastStream = node.archive.findLastStream(timeline.id(), partition);
+    ArchiveStream lastStream = node.archive.findLastStream(timelineId, partition);
     if (lastStream != null && lastStream.getRecoveryId() > stream.getRecoveryId()) {
       throw new ArchiveException("the archive has the later recovery " + lastStream);
     }
-    node.archive.addTimeline(timeline);
+    timelineStart.addTimeline(bounds);
     if (lastStream == null || lastStream.getRecoveryId() < stream.getRecoveryId()) {
       return Optional.empty();
     }
@@ -141,16 +183,17 @@ final class PartitionUploader implements LogUploader {
 
   private void checkTimeline() throws IOException {
     long lastId = node.archive.findLastTimelineId();
-    if (lastId > timeline.id()) {
+    if (lastId > timelineId) {
       throw new ArchiveException(
           "the cluster was restored or recovered as timeline %s, and this node still has timeline %s"
-              .formatted(Timeline.formatId(lastId), Timeline.formatId(timeline.id())));
+              .formatted(Timeline.formatId(lastId), Timeline.formatId(timelineId)));
     }
   }
 
   private void verifyStream(Optional<StoredStream> found) {
     if (found.isEmpty()) {
       state = State.NEEDS_BASE;
+      isNewStream = true;
       return;
     }
     StoredStream stored = found.get();
@@ -179,6 +222,12 @@ final class PartitionUploader implements LogUploader {
   }
 
   private void uploadBase() {
+    if (isNewStream) {
+      if (!source.hasCommittedInTerm()) {
+        return;
+      }
+      requiredIndex = source.getCommitIndex();
+    }
     isBusy = true;
     cancelCheckpoints();
     baseUpload =
@@ -188,6 +237,7 @@ final class PartitionUploader implements LogUploader {
             source,
             tail == null ? 0 : tail.offset(),
             /* isBase= */ true,
+            requiredIndex,
             this::writeFirstSegment,
             this::onFailure);
     baseUpload.start();
@@ -206,6 +256,9 @@ final class PartitionUploader implements LogUploader {
             List.of());
     runRequest(
         () -> {
+          // The volume may have changed since, if the stream started in an empty mount point.
+          var _ = node.archive.readTimeline(timelineId);
+          var _ = stream.readCheckpoint(checkpoint.index());
           stream.writeSegment(segment);
           return new StoredStream(Tail.create(segment, segment.computeEndPoint()), base.manifest());
         },
@@ -215,6 +268,8 @@ final class PartitionUploader implements LogUploader {
 
   private void startUploading(StoredStream stored) {
     state = State.UPLOADING;
+    isNewStream = false;
+    requiredIndex = stored.lastCheckpoint().requiredIndex();
     isBehind = true;
     lastUploadNanos = getNanoTime();
     checkpoints = new CheckpointScheduler(node, stream, source, stored.lastCheckpoint());
@@ -248,8 +303,10 @@ final class PartitionUploader implements LogUploader {
     lastUploadNanos = getNanoTime();
     long lastIndex = Math.min(commitIndex, start.getIndex() + Segment.MAX_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
+    ClockBounds bounds = source.findClockBounds();
     runRequest(
         () -> {
+          timelineStart.correctStart(bounds);
           List<Entry> entries = readEntries(window, start.getIndex() + 1, lastIndex);
           boolean isComplete = start.getIndex() + entries.size() >= commitIndex;
           return writeSegment(start, entries, isComplete ? commitTimeMillis : 0);
@@ -318,12 +375,14 @@ final class PartitionUploader implements LogUploader {
   /** Runs {@code cleanup} on the event loop afterwards, even if the uploader has been closed. */
   private <T> void runRequest(Callable<T> request, Consumer<T> resultHandler, Runnable cleanup) {
     isBusy = true;
+    requestNanos = getNanoTime();
     node.environment.runRequest(
         node.environment.segmentExecutor(),
         request,
         result -> {
           cleanup.run();
           isBusy = false;
+          requestNanos = null;
           if (!isClosed) {
             resultHandler.accept(result);
           }
@@ -337,6 +396,7 @@ final class PartitionUploader implements LogUploader {
   private void onFailure(Exception failure) {
     boolean isFirst = problem.isEmpty();
     isBusy = false;
+    requestNanos = null;
     problem = UploadEnvironment.describeFailure(failure);
     if (failure instanceof ArchiveException) {
       // The store differs from what this uploader has read or written.

@@ -6,13 +6,11 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The threads, clocks and randomness of a node's uploads.
+ * The threads and randomness of a node's uploads.
  *
  * @param segmentExecutor runs the requests for the log, which block on the store
  * @param checkpointExecutor runs the uploads of rows, which would otherwise delay segments
@@ -24,7 +22,6 @@ public record UploadEnvironment(
     Executor segmentExecutor,
     Executor checkpointExecutor,
     Executor journalExecutor,
-    LongSupplier wallClockNanos,
     RandomGenerator random) {
   /** Runs {@code request} on {@code executor}, and completes the result on the event loop. */
   <T> CompletableFuture<T> runRequest(Executor executor, Callable<T> request) {
@@ -57,9 +54,5 @@ public record UploadEnvironment(
     return failure instanceof ArchiveException || failure.getClass() == IOException.class
         ? String.valueOf(failure.getMessage())
         : failure.toString();
-  }
-
-  long getWallClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(wallClockNanos.getAsLong());
   }
 }

@@ -49,8 +49,11 @@ public interface LogArchive {
   CompletableFuture<?> writeReceipt(
       long timelineId, int nodeId, Map<Integer, Long> archivedIndexes);
 
-  /** Stores the active application version of {@code placement}. Called at each tick. */
-  void recordDeployment(Placement placement, long nowNanos);
+  /**
+   * Stores the active application version of {@code placement}, which is the node's {@code
+   * configuredVersion} from a restore until the next deployment. Called at each tick.
+   */
+  void recordDeployment(Placement placement, String configuredVersion, long nowNanos);
 
   /** Finds whether a restore has been planned, or a cluster has run, after {@code timelineId}. */
   CompletableFuture<Boolean> hasSuccessor(long timelineId);

@@ -11,6 +11,9 @@ public interface LogUploader {
   /** Returns why the archive lacks the recent entries, or an empty string if uploads succeed. */
   String describeProblem();
 
+  /** Returns whether the stream has its first checkpoint, and the store answers. */
+  boolean isUploading();
+
   /** Starts no further request. One that is in progress may still take effect. */
   void close();
 }

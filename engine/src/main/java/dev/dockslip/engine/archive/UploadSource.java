@@ -1,7 +1,9 @@
 package dev.dockslip.engine.archive;
 
+import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.state.SnapshotReader;
+import org.jspecify.annotations.Nullable;
 
 /** The leading replica, as its {@link LogUploader} sees it. Called on the event loop. */
 public interface UploadSource {
@@ -20,6 +22,12 @@ public interface UploadSource {
    * {@link #getCommitIndex} is now, or 0 if no such time is known.
    */
   long findCommitTimeMillis();
+
+  /** Returns whether {@link #getCommitIndex} covers all that earlier leaders have committed. */
+  boolean hasCommittedInTerm();
+
+  /** Returns the time that a majority of the replicas' clocks supports, or null without one. */
+  @Nullable ClockBounds findClockBounds();
 
   /** Opens the retained entries from {@code firstIndex} to {@code lastIndex}. */
   LogWindow openWindow(long firstIndex, long lastIndex);

@@ -52,6 +52,9 @@ public final class PendingCall {
   /** The epoch milliseconds until which the service has asked to wait, or 0. */
   volatile long retryTime;
 
+  /** Whether the current delay was derived from {@link #retryTime}, and not from an answer. */
+  boolean awaitsRetryTime;
+
   /** Runs when {@link #retryTime} was set to a time that a change of leader would not outlast. */
   Runnable retryTimeCallback = () -> {};
 

@@ -3,6 +3,7 @@ package dev.dockslip.engine.call;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.engine.invocation.CallRequest;
+import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -167,6 +169,7 @@ final class ServiceQueue {
             : call.retryTime - call.owner.getClockBounds().getEarliestMillis(call.submitNanos);
     if (delayMillis > 0) {
       delayCall(call, Math.min(delayMillis, AttemptEvaluator.MAX_RETRY_AFTER_MILLIS));
+      call.awaitsRetryTime = true;
     } else if (limiter.isProbing() && call.getPriority() == Priority.LIVE) {
       // The waiting calls may all fail by themselves, so the newest is the better probe.
       liveCalls.addFirst(call);
@@ -234,6 +237,7 @@ final class ServiceQueue {
       liveCalls.removeCalls(call -> endIfObsolete(call, nowNanos));
       Stream.of(backlogCalls, timedOutCalls, delayedCalls)
           .forEach(calls -> calls.removeIf(call -> endIfObsolete(call, nowNanos)));
+      delayedCalls.removeIf(call -> enqueueIfRetryTimePassed(call, nowNanos));
     }
     startAttempts();
   }
@@ -622,16 +626,35 @@ final class ServiceQueue {
     }
   }
 
+  /** The delay was computed from clock bounds that a slow clock may have widened. */
+  private boolean enqueueIfRetryTimePassed(PendingCall call, long nowNanos) {
+    boolean hasPassed =
+        call.awaitsRetryTime
+            && call.owner.getClockBounds().getEarliestMillis(nowNanos) >= call.retryTime;
+    if (hasPassed) {
+      enqueueCall(call);
+    }
+    return hasPassed;
+  }
+
   private void delayCall(PendingCall call, long delayMillis) {
+    call.awaitsRetryTime = false;
     call.nextAttemptNanos = eventLoop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
     delayedCalls.add(call);
   }
 
   private final class AttemptReceiver implements ResponseReceiver {
     private final Attempt attempt;
+    private final ClockBounds bounds;
 
     AttemptReceiver(Attempt attempt) {
       this.attempt = attempt;
+      bounds = attempt.call.owner.getClockBounds();
+    }
+
+    @Override
+    public OptionalLong findTimeMillis() {
+      return OptionalLong.of(bounds.getEarliestMillis(eventLoop.getNanoTime()));
     }
 
     @Override

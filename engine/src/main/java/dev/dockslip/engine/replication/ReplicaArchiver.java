@@ -18,7 +18,6 @@ import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.SnapshotReader;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +41,7 @@ final class ReplicaArchiver implements UploadSource {
   private final PartitionReplica replica;
   private final PartitionLog log;
   private final @Nullable LogArchive archive;
+  private final ArchiveLag lag;
   private @Nullable LogUploader uploader;
   private long uploaderTerm;
   private long uploaderTimelineId;
@@ -49,9 +49,6 @@ final class ReplicaArchiver implements UploadSource {
 
   /** Whether the current uploader has reported {@link #archivedIndex}. */
   private boolean isProgressConfirmed;
-
-  /** The archive has every entry that was committed before this time. */
-  private long archivedTimeMillis;
 
   /** The size of the entries after {@link #archivedIndex}, up to {@link #countedIndex}. */
   private long backlogBytes;
@@ -74,6 +71,7 @@ final class ReplicaArchiver implements UploadSource {
     this.raft = raft;
     this.journal = journal;
     this.replica = replica;
+    lag = new ArchiveLag(host.loop.getNanoTime());
     log = host.logStore.getLog(partition);
     archive = partition == Placement.CONTROL_GROUP_ID ? null : host.environment.archive();
     if (archive != null) {
@@ -118,9 +116,7 @@ final class ReplicaArchiver implements UploadSource {
 
   /** Returns whether a node that shuts down has nothing left that it could upload. */
   boolean isDrained() {
-    return uploader == null
-        || archivedIndex >= raft.getCommitIndex()
-        || !uploader.describeProblem().isEmpty();
+    return uploader == null || archivedIndex >= raft.getCommitIndex() || !uploader.isUploading();
   }
 
   void tick(ReplicaListener listener) {
@@ -128,7 +124,7 @@ final class ReplicaArchiver implements UploadSource {
       return;
     }
     if (archivedIndex >= log.getLastIndex()) {
-      archivedTimeMillis = getWallClockMillis();
+      lag.markComplete(host.loop.getNanoTime());
     }
     if (!isUploaderCurrent()) {
       close();
@@ -149,7 +145,7 @@ final class ReplicaArchiver implements UploadSource {
     listener.onArchiveStatus(
         new Response.ArchiveStatus(
             /* enabled= */ true,
-            Math.max(0, getWallClockMillis() - archivedTimeMillis),
+            lag.computeMillis(findClockBounds(), host.loop.getNanoTime()),
             backlogBytes,
             archive.getMaxBacklogBytes(),
             uploader.describeProblem()));
@@ -193,11 +189,21 @@ final class ReplicaArchiver implements UploadSource {
   public long findCommitTimeMillis() {
     long now = host.loop.getNanoTime();
     long ageNanos = raft.findConfirmationAge(now);
-    if (ageNanos < 0 || findTerm(raft.getCommitIndex()) != raft.getTerm()) {
+    if (ageNanos < 0 || !hasCommittedInTerm()) {
       return 0;
     }
     ClockBounds bounds = replica.estimateClockBounds(now);
     return bounds == null ? 0 : bounds.getEarliestMillis(now - ageNanos);
+  }
+
+  @Override
+  public boolean hasCommittedInTerm() {
+    return findTerm(raft.getCommitIndex()) == raft.getTerm();
+  }
+
+  @Override
+  public @Nullable ClockBounds findClockBounds() {
+    return replica.estimateClockBounds(host.loop.getNanoTime());
   }
 
   @Override
@@ -240,7 +246,7 @@ final class ReplicaArchiver implements UploadSource {
     byte[] stored = host.logStore.getMetadata(METADATA_PREFIX + partition);
     if (stored == null) {
       archivedIndex = checkpointIndex;
-      archivedTimeMillis = getWallClockMillis();
+      lag.markComplete(host.loop.getNanoTime());
       saveProgress();
       return;
     }
@@ -252,7 +258,7 @@ final class ReplicaArchiver implements UploadSource {
               .formatted(partition, version, METADATA_VERSION));
     }
     archivedIndex = reader.readVarint();
-    archivedTimeMillis = reader.readVarint();
+    lag.setArchivedTime(reader.readVarint(), host.loop.getNanoTime());
     confirmedLocationId = reader.readInt();
   }
 
@@ -263,7 +269,7 @@ final class ReplicaArchiver implements UploadSource {
   }
 
   private void setProgress(long index, long timeMillis, int locationId) {
-    archivedTimeMillis = Math.max(archivedTimeMillis, timeMillis);
+    lag.setArchivedTime(timeMillis, host.loop.getNanoTime());
     if (index != archivedIndex || locationId != confirmedLocationId) {
       confirmedLocationId = locationId;
       requireTimelineIfConfirmed();
@@ -280,7 +286,7 @@ final class ReplicaArchiver implements UploadSource {
         new ByteWriter()
             .writeByte(METADATA_VERSION)
             .writeVarint(archivedIndex)
-            .writeVarint(archivedTimeMillis)
+            .writeVarint(lag.getArchivedTimeMillis())
             .writeInt(confirmedLocationId)
             .toByteArray());
   }
@@ -302,15 +308,15 @@ final class ReplicaArchiver implements UploadSource {
     }
     PeerMessage notice =
         new PeerMessage.Archived(
-            partition, uploaderTerm, archivedIndex, archivedTimeMillis, confirmedLocationId);
+            partition,
+            uploaderTerm,
+            archivedIndex,
+            lag.getArchivedTimeMillis(),
+            confirmedLocationId);
     for (int nodeId : host.placement.getGroup(partition).replicas()) {
       if (nodeId != host.nodeId && host.isConnected(nodeId)) {
         host.getOutboundLink(nodeId).sendWithNextFrame(notice);
       }
     }
-  }
-
-  private long getWallClockMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong());
   }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.spi;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -49,5 +50,10 @@ public interface ResponseReceiver extends Consumer<AttemptResult> {
   /** Completes when the rate limit lets the attempt start, and never if the attempt ends first. */
   default CompletableFuture<?> renewRatePermit() {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /** Returns a lower bound on the time in epoch milliseconds, from a majority of the clocks. */
+  default OptionalLong findTimeMillis() {
+    return OptionalLong.empty();
   }
 }

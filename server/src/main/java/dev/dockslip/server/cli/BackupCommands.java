@@ -3,6 +3,7 @@ package dev.dockslip.server.cli;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
+import dev.dockslip.archive.restore.TimelineHistory;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -66,6 +68,17 @@ final class BackupCommands {
       return configured;
     }
 
+    /**
+     * Returns this machine's time, which may be wrong, and the majority's time of the last upload,
+     * which may be long ago. Each decision takes the safer one.
+     */
+    static List<Instant> listCurrentTimes(Archive archive) throws IOException {
+      return List.of(
+          Instant.now(),
+          Instant.ofEpochMilli(
+              TimelineHistory.findLastUploadMillis(archive, archive.findLastTimelineId())));
+    }
+
     /** Returns the exit status. */
     abstract int runCommand(Archive archive, Executor partitionExecutor, Executor readExecutor)
         throws IOException;
@@ -94,7 +107,9 @@ final class BackupCommands {
       ArchiveVerifier.Report report =
           ArchiveVerifier.verifyArchive(
               archive,
-              erasureDeadline == null ? Instant.MIN : Instant.now().minus(erasureDeadline),
+              erasureDeadline == null
+                  ? Instant.MIN
+                  : Collections.max(listCurrentTimes(archive)).minus(erasureDeadline),
               partitionExecutor,
               readExecutor);
       List<String> lines = new ArrayList<>(report.problems());
@@ -136,7 +151,7 @@ final class BackupCommands {
     @Override
     int runCommand(Archive archive, Executor partitionExecutor, Executor readExecutor)
         throws IOException {
-      Instant time = computeKeptTime();
+      Instant time = computeKeptTime(archive);
       List<String> names =
           ArchiveExpiry.listExpiredObjects(archive, time, partitionExecutor, readExecutor);
       if (!isDryRun) {
@@ -150,10 +165,10 @@ final class BackupCommands {
       return 0;
     }
 
-    private Instant computeKeptTime() {
-      Instant now = Instant.now();
+    private Instant computeKeptTime(Archive archive) throws IOException {
+      List<Instant> currentTimes = listCurrentTimes(archive);
       if (keptTime != null && keptDayCount == null) {
-        if (keptTime.isAfter(now)) {
+        if (keptTime.isAfter(Collections.max(currentTimes))) {
           throw new IllegalArgumentException("--keep-from %s is in the future".formatted(keptTime));
         }
         return keptTime;
@@ -165,7 +180,7 @@ final class BackupCommands {
         throw new IllegalArgumentException(
             "--keep-days is %d, expected at least 1".formatted(keptDayCount));
       }
-      return now.minus(Duration.ofDays(keptDayCount));
+      return Collections.min(currentTimes).minus(Duration.ofDays(keptDayCount));
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.archive.store.DirectoryObjectStore;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.archive.store.S3ObjectStore;
+import dev.dockslip.archive.store.TimeLimitedObjectStore;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.PropertiesFile;
 import java.net.URI;
@@ -36,6 +37,7 @@ public record ArchiveSettings(
           "s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[-\\w.=]+)*)/?", Pattern.CASE_INSENSITIVE);
   private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):.*");
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
+  private static final Duration FILE_TIMEOUT = Duration.ofMinutes(1);
 
   /**
    * Returns the {@link #location} for a value of {@code archive.uri}.
@@ -43,7 +45,12 @@ public record ArchiveSettings(
    * @throws IllegalArgumentException if {@code text} is not a path, a file URI or an S3 URI
    */
   public static String parseLocation(String text, Path baseDirectory) {
-    if (S3_LOCATION.matcher(text).matches()) {
+    Matcher s3 = S3_LOCATION.matcher(text);
+    if (s3.matches()) {
+      if (s3.group(1).endsWith("--x-s3")) {
+        throw new IllegalArgumentException(
+            "expected a general purpose bucket, because a directory bucket does not list in order");
+      }
       return text;
     }
     Matcher scheme = SCHEME.matcher(text);
@@ -117,7 +124,7 @@ public record ArchiveSettings(
         ? new S3ObjectStore(
             new S3ObjectStore.Settings(
                 s3.group(1), (s3.group(2) + "/").substring(1), endpoint, region, credentials))
-        : new DirectoryObjectStore(Path.of(location));
+        : new TimeLimitedObjectStore(new DirectoryObjectStore(Path.of(location)), FILE_TIMEOUT);
   }
 
   private static S3ObjectStore.@Nullable Credentials parseCredentials(SettingsReader reader) {

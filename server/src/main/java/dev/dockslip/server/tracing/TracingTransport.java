@@ -10,6 +10,7 @@ import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,11 @@ record TracingTransport(ServiceTransport transport, Tracer tracer) implements Se
     @Override
     public void limitReservation(int byteCount) {
       receiver.limitReservation(byteCount);
+    }
+
+    @Override
+    public OptionalLong findTimeMillis() {
+      return receiver.findTimeMillis();
     }
 
     @Override

@@ -314,7 +314,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     RestorePlan plan = planner.createPlan(getTrueTime(), simulator.getRandom());
 
     assertThatThrownBy(
-            () -> planner.savePlan(plan, _ -> runFor(archive.settings().getMaxSilence())))
+            () -> planner.savePlan(plan, () -> runFor(archive.settings().getMaxSilence())))
         .hasMessageContaining("is still uploading");
     assertThat(getArchive().listPlanIds()).isEmpty();
   }

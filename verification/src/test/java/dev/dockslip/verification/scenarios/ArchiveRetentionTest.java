@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.archive.ArchiveStream;
-import dev.dockslip.archive.maintenance.ArchiveExpiry;
-import dev.dockslip.archive.maintenance.ArchiveVerifier;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
@@ -290,13 +288,5 @@ class ArchiveRetentionTest extends ArchiveScenario {
     return page.records().reversed().stream()
         .map(record -> new String(record.trigger().payload(), UTF_8))
         .toList();
-  }
-
-  private List<String> listExpiredObjects(Instant time) throws IOException {
-    return ArchiveExpiry.listExpiredObjects(getArchive(), time, Runnable::run, Runnable::run);
-  }
-
-  private ArchiveVerifier.Report verifyArchive() throws IOException {
-    return ArchiveVerifier.verifyArchive(getArchive(), Runnable::run, Runnable::run);
   }
 }

@@ -1,6 +1,8 @@
 package dev.dockslip.verification.scenarios;
 
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.maintenance.ArchiveExpiry;
+import dev.dockslip.archive.maintenance.ArchiveVerifier;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
@@ -10,6 +12,8 @@ import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
 
 /** A cluster that uploads to a simulated store. */
 abstract class ArchiveScenario extends SimulatedScenario {
@@ -59,7 +63,15 @@ abstract class ArchiveScenario extends SimulatedScenario {
   RestorePlan savePlan(RestoreTarget target) throws IOException {
     RestorePlanner planner = new RestorePlanner(getArchive(), getArchive(), target);
     RestorePlan plan = planner.createPlan(getTrueTime(), simulator.getRandom());
-    planner.savePlan(plan, _ -> {});
+    planner.savePlan(plan, () -> {});
     return plan;
+  }
+
+  List<String> listExpiredObjects(Instant time) throws IOException {
+    return ArchiveExpiry.listExpiredObjects(getArchive(), time, Runnable::run, Runnable::run);
+  }
+
+  ArchiveVerifier.Report verifyArchive() throws IOException {
+    return ArchiveVerifier.verifyArchive(getArchive(), Runnable::run, Runnable::run);
   }
 }

@@ -38,6 +38,24 @@ class RetryDelayTest extends SimulatedScenario {
   }
 
   @Test
+  void passedRetryTimeIsNoticedOnceASlowClockIsOutvoted() {
+    startCall(new AttemptResult.NotProcessed("429", TOLERANCE.toMillis()));
+    runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::kill);
+    runFor(TOLERANCE);
+    nodes.getFirst().setClockOffset(Duration.ofHours(-1).toNanos());
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    runFor(TOLERANCE);
+    assertThat(services.getAttempts()).hasSize(1);
+
+    nodes.getLast().start();
+    runFor(TOLERANCE);
+
+    assertThat(services.getAttempts()).hasSize(2);
+  }
+
+  @Test
   void largestRetryAfterEndsTenMinutesLaterAfterAFailover() {
     startCall(new AttemptResult.Ambiguous("HTTP status 503", Long.MAX_VALUE));
     runFor(Duration.ofSeconds(1));

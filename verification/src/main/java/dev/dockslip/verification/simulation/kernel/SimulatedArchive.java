@@ -7,7 +7,6 @@ import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.engine.archive.LogArchive;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The store to which the nodes of a simulated cluster upload, and their settings for it. */
@@ -20,15 +19,11 @@ public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settin
         new UploadSettings(defaults.uploadInterval(), defaults.maxBacklogBytes(), 2 << 10));
   }
 
-  LogArchive createNodeArchive(
-      UUID clusterId,
-      SimulatedProcess process,
-      LongSupplier wallClockNanos,
-      RandomGenerator random) {
+  LogArchive createNodeArchive(UUID clusterId, SimulatedProcess process, RandomGenerator random) {
     Executor executor = process.createThreadPool(store::drawLatencyNanos);
     return new NodeArchive(
         new Archive(store, clusterId),
         settings,
-        new UploadEnvironment(process, executor, executor, executor, wallClockNanos, random));
+        new UploadEnvironment(process, executor, executor, executor, random));
   }
 }

@@ -437,10 +437,7 @@ public final class SimulatedNode {
             archive == null
                 ? null
                 : archive.createNodeArchive(
-                    cluster.getPlacement().clusterId(),
-                    process,
-                    () -> simulator.getEpochNanos() + clockOffsetNanos,
-                    simulator.getRandom().split()),
+                    cluster.getPlacement().clusterId(), process, simulator.getRandom().split()),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);

@@ -55,6 +55,15 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public void putObjectBelow(String ancestor, String name, byte[] contents) throws IOException {
+    String first = objects.ceilingKey(ancestor);
+    if (first == null || !first.startsWith(ancestor)) {
+      throw new IOException(ancestor + " does not exist");
+    }
+    putObject(name, contents);
+  }
+
+  @Override
   public byte @Nullable [] getObject(String name) throws IOException {
     return getRange(name, 0, Integer.MAX_VALUE);
   }

@@ -54,7 +54,7 @@ final class RestoreOperator {
               RestorePlan plan =
                   planner.createPlan(
                       Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom());
-              planner.savePlan(plan, _ -> {});
+              planner.savePlan(plan, () -> {});
               return plan;
             });
       } catch (ArchiveException refusal) {
