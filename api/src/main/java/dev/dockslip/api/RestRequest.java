@@ -1,6 +1,7 @@
 package dev.dockslip.api;
 
 import dev.dockslip.api.codec.JsonCodec;
+import dev.dockslip.api.rest.ParameterText;
 import dev.dockslip.api.rest.RequestSyntax;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,7 +97,10 @@ public record RestRequest(
     return new RestRequest(method, path, appendParameter(query, name, value), headers, body);
   }
 
-  /** Appends a header that is no credential, such as {@code If-Match}. */
+  /**
+   * Appends a header that is no credential, such as {@code If-Match}. A call fails if it is the
+   * service's {@link CallIdHeader}.
+   */
   public RestRequest withHeader(String name, Object value) {
     return new RestRequest(method, path, query, appendParameter(headers, name, value), body);
   }
@@ -152,7 +156,7 @@ public record RestRequest(
   private static List<Map.Entry<String, String>> appendParameter(
       List<Map.Entry<String, String>> entries, String name, Object value) {
     List<Map.Entry<String, String>> result = new ArrayList<>(entries);
-    result.add(Map.entry(name, RequestSyntax.formatValue(name, value)));
+    result.add(Map.entry(name, ParameterText.formatValue(name, value)));
     return result;
   }
 }

@@ -4,14 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.dockslip.api.rest.ParameterText;
 import dev.dockslip.api.rest.RestEnvelope;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class RestRequestTest {
   private static final List<String> FRAGMENTS =
@@ -38,6 +44,45 @@ class RestRequestTest {
         .endsWith(",\"json\":{\"a\":[2],\"b\":1}}");
     assertThat(encode(request.withFormField("a[b]", "c d")))
         .endsWith(",\"form\":{\"a[b]\":\"c d\"}}");
+  }
+
+  static List<Arguments> listWireForms() {
+    OffsetDateTime time = OffsetDateTime.parse("2027-01-31T14:05:00+01:00");
+    return List.of(
+        Arguments.of(time, "2027-01-31T14:05:00+01:00"),
+        Arguments.of(time.plusNanos(500_000_000), "2027-01-31T14:05:00.500+01:00"),
+        Arguments.of(
+            time.atZoneSameInstant(ZoneId.of("Europe/Paris")), "2027-01-31T14:05:00+01:00"),
+        Arguments.of(time.atZoneSameInstant(ZoneId.of("UTC")), "2027-01-31T13:05:00Z"),
+        Arguments.of(time.atZoneSameInstant(ZoneId.of("GMT-05:00")), "2027-01-31T08:05:00-05:00"),
+        Arguments.of(time.toLocalDateTime(), "2027-01-31T14:05:00"),
+        Arguments.of(time.toOffsetTime(), "14:05:00+01:00"),
+        Arguments.of(time.toLocalTime(), "14:05:00"),
+        Arguments.of(time.toInstant(), "2027-01-31T13:05:00Z"),
+        Arguments.of(time.getOffset(), "+01:00"),
+        Arguments.of(12_500_000.0, "12500000"),
+        Arguments.of(-0.0001, "-0.0001"),
+        Arguments.of(1250.0, "1250.0"),
+        Arguments.of(1.5e10f, "15000000000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWireForms")
+  void parameterHasItsStandardFormAndMatchesItsEarlierOne(Object value, String expected) {
+    RestRequest request = createRequestWith(value);
+
+    assertThat(request).isEqualTo(createRequestWith(expected));
+    assertThat(ParameterText.matchesToStringForm(request, createRequestWith(value.toString())))
+        .isTrue();
+    assertThat(ParameterText.matchesToStringForm(request, createRequestWith("1" + value)))
+        .isFalse();
+  }
+
+  private static RestRequest createRequestWith(Object value) {
+    return RestRequest.post("/a/{id}.json", value)
+        .withQuery("q", value)
+        .withHeader("H", value)
+        .withFormField("f", value);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.dockslip.api.ServiceFunction;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.api.rest.RestEnvelope;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.JsonRedaction;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,7 +40,7 @@ final class FakeServices {
     }
     ServiceEndpoint.Local fake = fakes.get(service.name());
     if (fake != null) {
-      AttemptResult result = runFunction(fake, key, request);
+      AttemptResult result = redactResult(service.endpoint(), runFunction(fake, key, request));
       if (result instanceof AttemptResult.Refused(int status, byte[] body)
           && service.endpoint() instanceof ServiceEndpoint.Http http
           && http.classifier()
@@ -60,6 +61,20 @@ final class FakeServices {
         "a handler called the HTTP service '"
             + service.name()
             + "', which has no fake; pass one to TestRuntime.fakeService first");
+  }
+
+  private static AttemptResult redactResult(ServiceEndpoint endpoint, AttemptResult result) {
+    if (!(endpoint instanceof ServiceEndpoint.Http http)) {
+      return result;
+    }
+    Set<String> names = http.redactedProperties();
+    return switch (result) {
+      case AttemptResult.Definite(int status, byte[] body) ->
+          new AttemptResult.Definite(status, JsonRedaction.redactProperties(body, names));
+      case AttemptResult.Refused(int status, byte[] body) ->
+          new AttemptResult.Refused(status, JsonRedaction.redactProperties(body, names));
+      default -> result;
+    };
   }
 
   /** No function runs during a crash, so only an ambiguous attempt postpones a refusal. */

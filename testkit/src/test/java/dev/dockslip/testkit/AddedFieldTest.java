@@ -302,6 +302,70 @@ class AddedFieldTest {
     assertThat(readValue(NEW_ROUTE).stops()).containsExactly(new NewStop(1, null, true));
   }
 
+  @Test
+  void ignoreUnknownDropsNoField() {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Lenient(int count) {}
+    ValueState<Lenient> lenient = ValueState.of("value", Lenient.class);
+    setValue(NEW, new New(1, "hold", DETAILS));
+
+    updateValue(lenient, old -> new Lenient(old.count() + 1));
+
+    assertThat(readValue(NEW)).isEqualTo(new New(2, "hold", DETAILS));
+    assertThat(runtime.getState(KEYS, "key", lenient)).contains(new Lenient(2));
+  }
+
+  @Test
+  void ignoreUnknownHidesNoRename() {
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Renamed(int count, @Nullable String holdReference) {}
+    setValue(OLD, new Old(1, "hold"));
+
+    submitHandler(context -> context.state(ValueState.of("value", Renamed.class)).get());
+
+    assertThat(runtime.getKeyState(KEYS, "key").error()).contains("cannot be decoded", "holdId");
+  }
+
+  sealed interface OldShipment {
+    record Tendered(int count) implements OldShipment {}
+
+    record InTransit(int count) implements OldShipment {}
+  }
+
+  sealed interface NewShipment {
+    record Tendered(int count, @Nullable String holdId) implements NewShipment {}
+
+    record InTransit(int count) implements NewShipment {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyFromAnotherSubtypePausesItsKey(boolean readsOtherValue) {
+    ValueState<NewShipment> newState = ValueState.of("value", NewShipment.class);
+    ValueState<OldShipment> oldState = ValueState.of("value", OldShipment.class);
+    ValueState<OldShipment> other = ValueState.of("other", OldShipment.class);
+    setValue(newState, new NewShipment.Tendered(1, "hold"));
+    setValue(other, new OldShipment.InTransit(7));
+
+    submitHandler(
+        context -> {
+          context.state(oldState).get().orElseThrow();
+          context
+              .state(oldState)
+              .set(
+                  readsOtherValue
+                          && context.state(other).get().orElseThrow()
+                              instanceof OldShipment.InTransit(int count)
+                      ? new OldShipment.Tendered(count)
+                      : new OldShipment.InTransit(2));
+        });
+
+    assertThat(runtime.getKeyState(KEYS, "key").error())
+        .contains("could lose fields", "Tendered with the fields [holdId]");
+    assertThat(runtime.getState(KEYS, "key", newState))
+        .contains(new NewShipment.Tendered(1, "hold"));
+  }
+
   private void editStops(Consumer<List<OldStop>> edit) {
     updateValue(
         OLD_ROUTE,

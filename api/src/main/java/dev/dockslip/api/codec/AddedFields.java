@@ -21,14 +21,20 @@ import tools.jackson.databind.deser.DeserializationProblemHandler;
  * The stored fields that one run of a handler has read, and that its classes lack because another
  * version has added them. Each follows its Java object into the run's writes. Only the root of a
  * slot, which is a value state or a map entry, also passes them on to a new object, if the run has
- * read no other of its class. Where a new object may be the changed copy of any other, the write
- * fails. See journal/added-fields.md.
+ * read no other of its class hierarchy. Where a new object may be the changed copy of any other,
+ * even of another subtype, the write fails. See journal/added-fields.md.
  */
 public final class AddedFields {
   /** A stored object. Two reads of the same bytes give equal owners. */
   private record Owner(Object slot, int index, Class<?> type, Map<String, StateTree> fields) {
     boolean hasValue() {
       return !fields.values().stream().allMatch(Scalar.NULL::equals);
+    }
+
+    boolean canBeCopiedTo(Class<?> newType) {
+      return type == newType
+          || Classes.streamHierarchy(type)
+              .anyMatch(supertype -> supertype.isAssignableFrom(newType));
     }
   }
 
@@ -89,8 +95,8 @@ public final class AddedFields {
         && previousRoot.type() == value.getClass()
         && !ownersByObject.containsKey(value)
         && ownersByObject.values().stream()
-            .allMatch(owner -> owner.type() != previousRoot.type() || owner.equals(previousRoot))
-        && !isClassOfOtherRead.test(value.getClass())) {
+            .allMatch(owner -> owner.equals(previousRoot) || !owner.canBeCopiedTo(value.getClass()))
+        && Classes.streamHierarchy(value.getClass()).noneMatch(isClassOfOtherRead)) {
       ownersByObject.put(value, previousRoot);
       rebuiltRoots.add(previousRoot);
     }
@@ -182,10 +188,10 @@ public final class AddedFields {
   }
 
   private void checkCertain() {
-    for (Class<?> type : classesOfNewObjects) {
-      Set<Owner> owners = removedOwners.getOrDefault(type, Set.of());
-      if (!owners.isEmpty()) {
-        throw createAmbiguity(owners.iterator().next(), "was removed");
+    for (Set<Owner> owners : removedOwners.values()) {
+      Owner owner = owners.isEmpty() ? null : owners.iterator().next();
+      if (owner != null && classesOfNewObjects.stream().anyMatch(owner::canBeCopiedTo)) {
+        throw createAmbiguity(owner, "was removed");
       }
     }
     for (Owner owner : rebuiltRoots) {

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.dockslip.api.dialect.AbsentProperties;
 import dev.dockslip.api.dialect.ForeignAnnotations;
+import dev.dockslip.api.dialect.NameSpellings;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -193,6 +194,7 @@ final class ClassAnalysis {
     Object blank = type.isRecord() ? null : factory.get();
     Set<Field> unwritten = new HashSet<>(Classes.getStoredFields(type));
     List<ClassShape.Property> properties = new ArrayList<>();
+    boolean hasDerivedSpelling = false;
     for (PropertyWriter property : (Iterable<PropertyWriter>) serializer::properties) {
       if (property.getClass() != BeanPropertyWriter.class
           || isAlias(property.getName(), deserializer)) {
@@ -208,11 +210,14 @@ final class ClassAnalysis {
         unwritten.remove(field);
         properties.add(describeProperty(field, (BeanPropertyWriter) property, target, blank));
       } else if (target != null || usage == Usage.STATE) {
-        // Otherwise the property is derived, and reading ignores it.
         return Optional.empty();
+      } else {
+        // Reading ignores a derived property, unless it spells the name of an absent one.
+        hasDerivedSpelling |= NameSpellings.isPossibleSpelling(type, property.getName());
       }
     }
     return unwritten.isEmpty()
+            && !(hasDerivedSpelling && properties.stream().anyMatch(ClassShape.Property::omitsNull))
         ? Optional.of(new ClassShape(type, properties, factory))
         : Optional.empty();
   }

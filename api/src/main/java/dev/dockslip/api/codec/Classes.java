@@ -1,6 +1,7 @@
 package dev.dockslip.api.codec;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.dockslip.api.dialect.DeclarationCheck;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -132,6 +133,21 @@ final class Classes {
   static Stream<Class<?>> streamSupertypes(Class<?> type) {
     return Stream.concat(
         Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()));
+  }
+
+  /** Returns {@code type} and its polymorphic supertypes, whose subtypes can replace each other. */
+  static Stream<Class<?>> streamHierarchy(Class<?> type) {
+    return Stream.concat(Stream.of(type), streamPolymorphicSupertypes(type));
+  }
+
+  private static Stream<Class<?>> streamPolymorphicSupertypes(Class<?> type) {
+    return streamSupertypes(type)
+        .filter(supertype -> !isOpaque(supertype))
+        .flatMap(
+            supertype ->
+                supertype.isSealed() || supertype.isAnnotationPresent(JsonTypeInfo.class)
+                    ? streamHierarchy(supertype)
+                    : streamPolymorphicSupertypes(supertype));
   }
 
   static JavaType toJavaType(Class<?> type) {

@@ -45,7 +45,7 @@ final class ImplicitAnnotations extends DialectIntrospector {
   private final boolean writesAllFields;
 
   ImplicitAnnotations(Usage usage, Set<Option> options) {
-    super(usage == Usage.STATE);
+    super(usage == Usage.STATE, options.contains(Option.READ_ONLY));
     this.usage = usage;
     hasFormat1Order = options.contains(Option.FORMAT_1_ORDER);
     writesAllFields = options.contains(Option.WITHOUT_OMISSIONS);

@@ -57,7 +57,7 @@ public final class JsonCodec<T> implements Codec<T> {
     this.usage = usage;
     ObjectMapper mapper = Mappers.getMapper(usage);
     reader = mapper.readerFor(type);
-    reading = new JsonReading<>(type, usage, Set.of());
+    reading = new JsonReading<>(type, usage, isForState() ? Set.of(Option.READ_ONLY) : Set.of());
     writer =
         usage == Usage.OUTPUT
             ? UntypedSubtypes.createWriter(Mappers.getOutputMapper(), type)
@@ -218,6 +218,10 @@ public final class JsonCodec<T> implements Codec<T> {
     return JsonReading.readValue(type, () -> (T) new MarkedJson(text).readValue(reader));
   }
 
+  T decodeTokensReadOnly(TokenBuffer tokens) {
+    return decodeTokens(tokens, reading.getReader());
+  }
+
   T decodeTokens(TokenBuffer tokens) {
     return decodeTokens(tokens, reader);
   }
@@ -286,10 +290,15 @@ public final class JsonCodec<T> implements Codec<T> {
       countingReader = countingReader.withAttribute(GetterCounts.class, getterCounts);
     }
     T decoded;
+    CodecScope scope = CodecScope.getCurrent();
+    int skippedCount = scope.skippedSpellingCount;
     JsonParser parser = countingReader.createParser(bytes);
     try (parser) {
       decoded = countingReader.readValue(parser);
-
+      // A reader takes a getter's property for an omitted one whose name it spells.
+      if (scope.skippedSpellingCount != skippedCount) {
+        decoded = reading.decodeBytes(bytes, scope);
+      }
     } catch (StreamConstraintsException exception) {
       // The parser reads a number along with its name, so the exception's path lacks that name.
       throw new InexactValueException(

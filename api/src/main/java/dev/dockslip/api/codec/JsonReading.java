@@ -31,6 +31,10 @@ final class JsonReading<T> {
             : plainReader;
   }
 
+  ObjectReader getReader() {
+    return reader;
+  }
+
   /** Returns the result of {@code reading}, which JSON's null is not. */
   static <T> T readValue(Class<T> type, Supplier<@Nullable T> reading) {
     T value;

@@ -47,6 +47,11 @@ final class Mappers {
     /** It reads such JSON through the setters, unless a class declares fields. */
     LEGACY_SETTERS,
 
+    /**
+     * It reads state that is not stored again, as a client does, and honors {@code ignoreUnknown}.
+     */
+    READ_ONLY,
+
     /** It accepts other spellings of names and scalars, and buffers every object for that. */
     SPELLINGS
   }

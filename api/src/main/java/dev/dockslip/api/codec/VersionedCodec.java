@@ -6,6 +6,7 @@ import dev.dockslip.api.Codec;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * The codec of a state and of its earlier versions. Every state has one, so that even code without
@@ -152,7 +153,7 @@ public final class VersionedCodec<T> implements Codec<T> {
     }
     PackedValue packed = PackedValue.parseBytes(bytes);
     if (packed != null) {
-      return decodeVersion(packed.version(), codec -> codec.decodePacked(bytes, packed));
+      return decodeVersion(packed.version(), codec -> codec.decodePacked(bytes, packed, isStored));
     }
     VersionEnvelope envelope = VersionEnvelope.parseBytes(bytes);
     return decodeVersion(
@@ -175,14 +176,16 @@ public final class VersionedCodec<T> implements Codec<T> {
         : requireNonNull(migration).migrateValue(storedVersion, decoder);
   }
 
-  private T decodePacked(byte[] bytes, PackedValue packed) {
+  private T decodePacked(byte[] bytes, PackedValue packed, boolean isStored) {
     if (stateJson == null) {
       return decodeContent(packed.toJson(), /* isMarked= */ true);
     }
     T value = stateJson.getPackedCodec().unpackFields(bytes, version);
-    return value == null
-        ? stateJson.decodeTokens(PackedValue.readMarkedTokens(new PackedReader(bytes)))
-        : value;
+    if (value != null) {
+      return value;
+    }
+    TokenBuffer tokens = PackedValue.readMarkedTokens(new PackedReader(bytes));
+    return isStored ? stateJson.decodeTokens(tokens) : stateJson.decodeTokensReadOnly(tokens);
   }
 
   /** The exception reports an ambiguity, and a handler cannot catch it. */

@@ -34,9 +34,15 @@ public class DialectIntrospector extends JacksonAnnotationIntrospector {
   private static final Pattern MANGLED_ACCESSOR = Pattern.compile("(?:get|set)(\\w+)-.+");
 
   private final boolean isState;
+  private final boolean isReadOnly;
 
-  /** Creates the introspector of state, or of any other value. */
-  public DialectIntrospector(boolean isState) {
+  /**
+   * Creates the introspector of state, or of any other value.
+   *
+   * @param isReadOnly whether the decoded state is never stored again, so that it may be partial
+   */
+  public DialectIntrospector(boolean isState, boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
     this.isState = isState;
   }
 
@@ -67,12 +73,15 @@ public class DialectIntrospector extends JacksonAnnotationIntrospector {
         : super.findCreatorAnnotation(config, element);
   }
 
-  /** Outside state, all unknown properties are ignored, but {@link NameSpellings} must see them. */
+  /**
+   * Disregards {@code ignoreUnknown}. In state, it would drop the fields of another version.
+   * Outside state, all unknown properties are ignored, but {@link NameSpellings} must see them.
+   */
   @Override
   public JsonIgnoreProperties.Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated element) {
     JsonIgnoreProperties.Value ignorals = super.findPropertyIgnoralByName(config, element);
-    return isState ? ignorals : ignorals.withoutIgnoreUnknown();
+    return isState && isReadOnly ? ignorals : ignorals.withoutIgnoreUnknown();
   }
 
   /** Links a field {@code isOpen} to {@code isOpen()}, and a mangled accessor to its field. */

@@ -3,16 +3,13 @@ package dev.dockslip.api.rest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.api.Codec;
-import java.math.BigDecimal;
 import java.net.URLEncoder;
-import java.time.temporal.TemporalAccessor;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -84,24 +81,6 @@ public final class RequestSyntax {
         .replaceAll(placeholder -> encodePathParameter(placeholder.group(1), remaining.next()));
   }
 
-  /** Accepts only the types whose text is the same in every replay. */
-  public static String formatValue(String name, @Nullable Object value) {
-    if (value instanceof BigDecimal number) {
-      return number.toPlainString();
-    }
-    if (value instanceof CharSequence
-        || value instanceof Number
-        || value instanceof Boolean
-        || value instanceof Enum<?>
-        || value instanceof UUID
-        || value instanceof TemporalAccessor) {
-      return value.toString();
-    }
-    throw new IllegalArgumentException(
-        "parameter '%s' is %s; expected a string, number, boolean, enum, UUID or java.time value"
-            .formatted(name, value == null ? "null" : "a " + value.getClass().getName()));
-  }
-
   public static List<Map.Entry<String, String>> copyParameters(
       String kind, List<Map.Entry<String, String>> parameters) {
     for (Map.Entry<String, String> parameter : parameters) {
@@ -166,7 +145,7 @@ public final class RequestSyntax {
   }
 
   private static String encodePathParameter(String name, @Nullable Object value) {
-    String text = formatValue(name, value);
+    String text = ParameterText.formatValue(name, value);
     checkText("path parameter '" + name + "'", text);
     if (text.isEmpty()) {
       throw new IllegalArgumentException("path parameter '" + name + "' is empty");

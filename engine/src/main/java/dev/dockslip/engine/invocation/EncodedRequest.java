@@ -1,8 +1,10 @@
 package dev.dockslip.engine.invocation;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.codec.JsonCodec;
+import dev.dockslip.api.rest.ParameterText;
 import dev.dockslip.api.rest.RestEnvelope;
 import dev.dockslip.protocol.Limits;
 import java.util.Arrays;
@@ -28,14 +30,36 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
    */
   boolean matchesBody(byte[] journaledBody, boolean isSameCode) {
     return Arrays.equals(body, journaledBody)
+        || matchesRestRequest(journaledBody)
         || (codec instanceof JsonCodec<Q> json
             && (Arrays.equals(json.encodeOneWay(value), journaledBody)
                 || json.matchesEarlierRequest(value, journaledBody, isSameCode)));
   }
 
-  /** Returns whether {@code recordedBody} is this request in the form of data format 2. */
-  boolean matchesFormat2(byte[] recordedBody) {
-    return codec instanceof JsonCodec<Q> json
-        && Arrays.equals(json.encodeFormat2Request(value), recordedBody);
+  /** Returns whether {@code recordedBody} is this request in the form of an earlier release. */
+  boolean matchesEarlierForm(byte[] recordedBody) {
+    return matchesRestRequest(recordedBody)
+        || (codec instanceof JsonCodec<Q> json
+            && Arrays.equals(json.encodeFormat2Request(value), recordedBody));
+  }
+
+  /** Throws if the call id would replace one of the request's headers. */
+  void checkHeaders(ServiceEndpoint endpoint) {
+    if (value instanceof RestRequest request && endpoint instanceof ServiceEndpoint.Http http) {
+      String name = http.callIdHeader().name();
+      if (request.headers().stream().anyMatch(header -> header.getKey().equalsIgnoreCase(name))) {
+        throw new IllegalArgumentException(
+            "header '%s' carries the call id, so a request cannot set it; remove it, or give the endpoint a CallIdHeader with another name"
+                .formatted(name));
+      }
+    }
+  }
+
+  private boolean matchesRestRequest(byte[] journaledBody) {
+    if (!(value instanceof RestRequest request)) {
+      return false;
+    }
+    RestRequest journaled = RestEnvelope.tryDecode(journaledBody);
+    return journaled != null && ParameterText.matchesToStringForm(request, journaled);
   }
 }

@@ -14,6 +14,7 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
 import dev.dockslip.api.Service;
+import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.StoredValue;
 import dev.dockslip.api.TerminalException;
@@ -444,10 +445,13 @@ public final class InvocationContext implements Context {
   private <Q> EncodedRequest<Q> encodeRequest(String name, Service<Q, ?> service, Q request) {
     checkDeclared("service", service.name(), application.services());
     Limits.checkKey("call name", name);
-    return EncodedRequest.encode(
-        service.requestCodec(),
-        request,
-        requireNonNull(application.services().get(service.name())).endpoint());
+    ServiceEndpoint endpoint =
+        requireNonNull(application.services().get(service.name())).endpoint();
+    EncodedRequest<Q> encoded = EncodedRequest.encode(service.requestCodec(), request, endpoint);
+    if (!calls.isReplaying()) {
+      encoded.checkHeaders(endpoint);
+    }
+    return encoded;
   }
 
   private void checkDeclared(String kind, String name, Map<String, ?> declared) {

@@ -38,6 +38,6 @@ record RecordedEffects(Effects effects) {
       return request.body();
     }
     byte[] recorded = effects.asyncCalls.get(index).body();
-    return request.matchesFormat2(recorded) ? recorded : request.body();
+    return request.matchesEarlierForm(recorded) ? recorded : request.body();
   }
 }

@@ -210,9 +210,8 @@ public final class ValueClasses {
           property != null ? property.value() : Objects.requireNonNull(getter).value();
       boolean isDeclared =
           ignored != null
-              && (ignored.ignoreUnknown()
-                  || Arrays.stream(ignored.value())
-                      .anyMatch(name -> name.equals(declaredName) || hasName(method, name)));
+              && Arrays.stream(ignored.value())
+                  .anyMatch(name -> name.equals(declaredName) || hasName(method, name));
       if (!isDeclared && streamFields(type).noneMatch(field -> hasPropertyName(method, field))) {
         findings.add(
             new Finding(

@@ -41,14 +41,13 @@ record HttpRequestFactory(
     if (content != null) {
       headers.set(HttpHeaderNames.CONTENT_TYPE, content.mediaType());
     }
-    rest.headers().forEach(header -> headers.remove(header.getKey()));
-    rest.headers().forEach(header -> headers.add(header.getKey(), header.getValue()));
     return request;
   }
 
-  /** Adds the headers that are not journaled. Runs the endpoint's header supplier. */
+  /** Runs the endpoint's header supplier. The headers of {@code rest} take precedence over it. */
   void addAttemptHeaders(
       FullHttpRequest request,
+      @Nullable RestRequest rest,
       String callId,
       @Nullable TraceContext traceContext,
       AccessTokens.@Nullable Token token) {
@@ -60,6 +59,13 @@ record HttpRequestFactory(
       }
     }
     endpoint.headers().get().forEach(headers::set);
+    if (rest != null) {
+      if (rest.body() instanceof RestRequest.Text text) {
+        headers.set(HttpHeaderNames.CONTENT_TYPE, text.mediaType());
+      }
+      rest.headers().forEach(header -> headers.remove(header.getKey()));
+      rest.headers().forEach(header -> headers.add(header.getKey(), header.getValue()));
+    }
     if (token != null) {
       headers.set(HttpHeaderNames.AUTHORIZATION, token.formatHeaderValue());
     }

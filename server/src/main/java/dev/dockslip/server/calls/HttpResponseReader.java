@@ -5,6 +5,7 @@ import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.engine.spi.JsonRedaction;
 import dev.dockslip.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DateFormatter;

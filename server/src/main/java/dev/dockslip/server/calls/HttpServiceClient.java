@@ -127,7 +127,7 @@ final class HttpServiceClient {
           restRequest == null
               ? requests.createPlainRequest(RestEnvelope.unescapeBody(body))
               : requests.createRestRequest(restRequest);
-      requests.addAttemptHeaders(request, callId, traceContext, token);
+      requests.addAttemptHeaders(request, restRequest, callId, traceContext, token);
     } catch (Exception | Error exception) {
       // The message may quote a credential, and the reason is logged and journaled.
       callback.accept(

@@ -1,4 +1,4 @@
-package dev.dockslip.server.calls;
+package dev.dockslip.engine.spi;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -10,13 +10,13 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 
 /** Replaces the values of secret properties with null, and keeps every other byte. */
-final class JsonRedaction {
+public final class JsonRedaction {
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private JsonRedaction() {}
 
   /** Redacts the ASCII {@code propertyNames} at any depth, up to the first syntax error. */
-  static byte[] redactProperties(byte[] body, Set<String> propertyNames) {
+  public static byte[] redactProperties(byte[] body, Set<String> propertyNames) {
     if (propertyNames.isEmpty()) {
       return body;
     }
