@@ -56,6 +56,7 @@ class Client:
             raise ValueError(f"idempotency_key {idempotency_key!r} must be printable ASCII")
         result: EventResult = self._transport.send_request(
             format_path("keys", key_type, key, "events"),
+            "outcome",
             encode_json(event),
             {"Idempotency-Key": encode_json(idempotency_key)},
             _PROCESSING_WAIT_SECONDS,
@@ -75,6 +76,7 @@ class Client:
         )
         result: BatchResult = self._transport.send_request(
             format_path("events", producer=producer, previous_position=previous_position),
+            "outcome",
             "\n".join(map(encode_json, lines)),
             {"Content-Type": "application/x-ndjson"},
             _PROCESSING_WAIT_SECONDS,
@@ -83,7 +85,8 @@ class Client:
 
     def read_key(self, key_type: str, key: str) -> dict[str, Any]:
         """Returns the key's "values", "timers" and "paused" flag, and what it waits for."""
-        state: dict[str, Any] = self._transport.send_request(format_path("keys", key_type, key))
+        path = format_path("keys", key_type, key)
+        state: dict[str, Any] = self._transport.send_request(path, "values")
         return state
 
     def read_map(self, key_type: str, key: str, name: str) -> Iterator[tuple[str, Any]]:
@@ -91,7 +94,7 @@ class Client:
         first_entry_key = None
         while True:
             path = format_path("keys", key_type, key, "maps", name, first_entry_key=first_entry_key)
-            page = self._transport.send_request(path)
+            page = self._transport.send_request(path, "entries")
             yield from page["entries"].items()
             first_entry_key = page.get("next_entry_key")
             if first_entry_key is None:
@@ -104,15 +107,22 @@ class Client:
         cursor: str | None = None,
         member_index: int = 0,
         member_count: int = 1,
+        rewind: bool = False,
     ) -> Consumer:
-        """Claims share member_index of member_count, at cursor or else the acknowledged one."""
-        partitions = self._transport.send_request(format_path("application"))["founding_partitions"]
+        """Claims share member_index of member_count, at cursor or else the acknowledged one.
+
+        A cursor behind the acknowledged one raises "conflict", unless rewind is set.
+        """
+        member = "founding_partitions"
+        partitions = self._transport.send_request(format_path("application"), member)[member]
         if not 0 <= member_index < member_count <= len(partitions):
             raise ValueError(
                 f"member_index {member_index} and member_count {member_count} must satisfy"
                 f" 0 <= member_index < member_count <= {len(partitions)}"
             )
         claim = {"cursor": cursor, "partitions": partitions[member_index::member_count]}
+        if rewind:
+            claim["rewind"] = True
         return Consumer(self._transport, output, subscription, claim)
 
     def close(self) -> None:

@@ -32,20 +32,22 @@ class Consumer:
     ) -> None:
         self._transport = transport
         self._segments = ("outputs", output, "subscriptions", subscription)
-        self.cursor: str = self._send_request("claim", claim)["cursor"]
+        self.cursor: str = self._send_request("claim", "cursor", claim)["cursor"]
         # A split's new partition waits for an acknowledgement that a crash may have omitted.
         self.acknowledge(Page([], self.cursor))
 
     def fetch_page(self, wait: float = 5) -> Page:
         """Returns the emits after the last acknowledged page, waiting up to wait seconds for one."""
         path = format_path(*self._segments, "fetch", wait_ms=round(wait * 1000))
-        page = self._transport.send_request(path, encode_json({"cursor": self.cursor}), wait=wait)
+        body = encode_json({"cursor": self.cursor})
+        page = self._transport.send_request(path, "emits", body, wait=wait)
         return Page(page["emits"], page["cursor"])
 
     def acknowledge(self, page: Page) -> None:
         """Moves past page, and lets the cluster delete its emits."""
         self.cursor = page.cursor
-        self._send_request("acknowledge", {"cursor": page.cursor})
+        self._send_request("acknowledge", None, {"cursor": page.cursor})
 
-    def _send_request(self, action: str, body: Mapping[str, Any]) -> Any:
-        return self._transport.send_request(format_path(*self._segments, action), encode_json(body))
+    def _send_request(self, action: str, expected_member: str | None, body: Mapping[str, Any]) -> Any:
+        path = format_path(*self._segments, action)
+        return self._transport.send_request(path, expected_member, encode_json(body))

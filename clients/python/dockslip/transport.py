@@ -2,18 +2,20 @@
 
 import http.client
 import json
+import os
 import random
 import ssl
 import threading
 import time
 import urllib.parse
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 _TRANSIENT_STATUSES = (429, 502, 503, 504)
 _ATTEMPT_TIMEOUT_SECONDS = 20
 _MAX_BACKOFF_SECONDS = 1.0
 _PROBLEM_PREFIX = "urn:dockslip:problem:"
+_OUTCOMES = ("not_applied", "failed", "unknown")
 
 
 class DockslipError(Exception):
@@ -31,6 +33,12 @@ class DockslipError(Exception):
         self.outcome: str = "unknown" if is_uncertain else problem["outcome"]
 
 
+class _Failure(NamedTuple):
+    problem: Mapping[str, Any]
+    is_transient: bool
+    retry_after: float = 0
+
+
 def encode_json(value: Any) -> str:
     return json.dumps(value, separators=(",", ":"), allow_nan=False)
 
@@ -44,7 +52,7 @@ def format_path(*segments: str, **query: Any) -> str:
 
 
 class Transport:
-    """Each thread keeps one connection, and moves to the next node after a transient failure."""
+    """Each thread of each process keeps one connection, and leaves a node that fails."""
 
     def __init__(
         self, urls: Sequence[str], token: str | None, ca_file: str | None, timeout: float
@@ -55,32 +63,46 @@ class Transport:
         for node in self._nodes:
             if node.scheme not in ("http", "https") or not node.hostname or node.path.strip("/"):
                 raise ValueError(f"url {node.geturl()!r} must have the form https://HOST:PORT")
+        token = token and token.removeprefix("\ufeff").strip()
+        if token and not (token.isascii() and token.isprintable()):
+            raise ValueError("token must be printable ASCII")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls_context = ssl.create_default_context(cafile=ca_file)
         self._timeout = timeout
+        # A node that hangs leaves time for two others.
+        self._attempt_timeout = min(timeout / min(len(urls), 3), _ATTEMPT_TIMEOUT_SECONDS)
         self._local = threading.local()
 
     def send_request(
         self,
         path: str,
+        expected_member: str | None,
         body: str | None = None,
         headers: Mapping[str, str] | None = None,
         wait: float = 0,
     ) -> Any:
-        """Sends a GET, or a POST of body. The node may hold the request for wait seconds."""
+        """Sends a GET, or a POST of body. The node may hold the request for wait seconds.
+
+        A node's success has expected_member, or is an empty object if that is None.
+        """
         deadline = time.monotonic() + self._timeout + wait
         backoff = 0.05
         may_be_applied = False
         while True:
-            status, document, retry_after = self._send_attempt(path, body, headers or {}, wait)
-            if status < 300:
-                return document
-            delay = max(retry_after, random.uniform(backoff / 2, backoff))
-            if status not in _TRANSIENT_STATUSES or time.monotonic() + delay >= deadline:
-                raise DockslipError(document, may_be_applied)
-            may_be_applied |= document["outcome"] == "unknown"
-            self.close()
-            self._local.node_index += 1
+            try:
+                answer = self._send_attempt(path, expected_member, body, headers or {}, wait)
+            except ssl.SSLCertVerificationError as error:
+                problem = {"type": "no-response", "detail": str(error), "outcome": "not_applied"}
+                raise DockslipError(problem, may_be_applied) from error
+            if not isinstance(answer, _Failure):
+                return answer
+            if answer.is_transient:
+                self.close()
+                self._local.node_index += 1
+            delay = max(answer.retry_after, random.uniform(backoff / 2, backoff))
+            if not answer.is_transient or time.monotonic() + delay >= deadline:
+                raise DockslipError(answer.problem, may_be_applied)
+            may_be_applied |= answer.problem["outcome"] == "unknown"
             time.sleep(delay)
             backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
 
@@ -91,10 +113,15 @@ class Transport:
             connection.close()
 
     def _send_attempt(
-        self, path: str, body: str | None, headers: Mapping[str, str], wait: float
-    ) -> tuple[int, Any, float]:
+        self,
+        path: str,
+        expected_member: str | None,
+        body: str | None,
+        headers: Mapping[str, str],
+        wait: float,
+    ) -> dict[str, Any] | _Failure:
         connection = self._get_connection()
-        connection.timeout = min(self._timeout, _ATTEMPT_TIMEOUT_SECONDS) + wait
+        connection.timeout = self._attempt_timeout + wait
         if connection.sock is not None:
             connection.sock.settimeout(connection.timeout)
         origin = f"{connection.host}:{connection.port}"
@@ -112,18 +139,28 @@ class Transport:
             self.close()
             if isinstance(error, ssl.SSLCertVerificationError):
                 raise
-            return 504, _create_problem(f"{origin}: {error!r}"), 0
+            return _create_unknown_failure(f"{origin}: {error!r}")
         except BaseException:
             self.close()  # The connection may hold half of a request.
             raise
-        if "json" not in response.getheader("Content-Type", ""):
-            detail = f"{origin} answered with status {response.status}, and without JSON"
-            return max(response.status, 300), _create_problem(detail), 0
-        retry_after = response.getheader("Retry-After", "")
-        return response.status, json.loads(content), int(retry_after) if retry_after.isdigit() else 0
+        document = _parse_object(content)
+        header = response.getheader("Retry-After", "")
+        retry_after = int(header) if header.isdecimal() else 0
+        if document is not None:
+            if response.status >= 300 and _is_problem(document):
+                return _Failure(document, response.status in _TRANSIENT_STATUSES, retry_after)
+            if response.status < 300 and (
+                not document if expected_member is None else expected_member in document
+            ):
+                return document
+        detail = f"{origin} answered with status {response.status}, and not as a Dockslip node"
+        return _create_unknown_failure(detail, retry_after)
 
     def _get_connection(self) -> http.client.HTTPConnection:
         state = vars(self._local)
+        if state.get("pid") != os.getpid():
+            self.close()  # A forked child would read the responses to its parent's requests.
+            state["pid"] = os.getpid()
         if "connection" not in state:
             index = state.setdefault("node_index", random.randrange(len(self._nodes)))
             node = self._nodes[index % len(self._nodes)]
@@ -136,5 +173,22 @@ class Transport:
         return connection
 
 
-def _create_problem(detail: str) -> dict[str, str]:
-    return {"type": "no-response", "detail": detail, "outcome": "unknown"}
+def _parse_object(content: bytes) -> dict[str, Any] | None:
+    try:
+        document = json.loads(content)
+    except ValueError:
+        return None
+    return document if isinstance(document, dict) else None
+
+
+def _is_problem(document: Mapping[str, Any]) -> bool:
+    return (
+        str(document.get("type")).startswith(_PROBLEM_PREFIX)
+        and document.get("outcome") in _OUTCOMES
+        and "detail" in document
+    )
+
+
+def _create_unknown_failure(detail: str, retry_after: float = 0) -> _Failure:
+    problem = {"type": "no-response", "detail": detail, "outcome": "unknown"}
+    return _Failure(problem, is_transient=True, retry_after=retry_after)

@@ -77,6 +77,22 @@ class ClusterTest(unittest.TestCase):
                 action()
             self.assertEqual(raised.exception.type, expected_type)
 
+    def test_cursor_behind_the_acknowledgement_needs_rewind(self):
+        self.client.subscribe("shipment-updates", "python-lagging")
+        consumer = self.client.subscribe("shipment-updates", "python-rescaled")
+        stale_cursor = consumer.cursor
+        self.client.submit_event("shipment", "py-rescaled", create_ping("a"), "a")
+        page = consumer.fetch_page(wait=30)
+        consumer.acknowledge(page)
+
+        with self.assertRaisesRegex(DockslipError, "claim without the cursor") as raised:
+            self.client.subscribe("shipment-updates", "python-rescaled", stale_cursor)
+
+        self.assertEqual(raised.exception.type, "conflict")
+        self.client.subscribe("shipment-updates", "python-rescaled", page.cursor)
+        rewound = self.client.subscribe("shipment-updates", "python-rescaled", stale_cursor, rewind=True)
+        self.assertIn(page.emits[0], rewound.fetch_page(wait=30).emits)
+
     def test_map_is_read_in_pages(self):
         names = [f"S{index:04}" for index in range(250)]
         scans = [{"type": "pallets_scanned", "shipment_id": name, "pallet_count": 1} for name in names]

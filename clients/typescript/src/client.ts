@@ -38,6 +38,8 @@ export interface KeyState<V> {
 export interface SubscriptionOptions {
   /** Without it, the consumer starts at the acknowledged one. */
   cursor?: string;
+  /** Accepts a `cursor` behind the acknowledged one, which otherwise fails with `conflict`. */
+  rewind?: boolean;
   /** The share to claim, from 0. */
   memberIndex?: number;
   memberCount?: number;
@@ -58,6 +60,7 @@ export class Client {
     }
     return this.#transport.sendRequest({
       segments: ["keys", keyType, key, "events"],
+      expectedMember: "outcome",
       body: encodeJson(event) ?? "",
       headers: { "idempotency-key": JSON.stringify(idempotencyKey) },
       waitMillis: PROCESSING_WAIT_MILLIS,
@@ -68,6 +71,7 @@ export class Client {
   async submitBatch(events: BatchEvent[], { producer, previousPosition }: BatchOptions = {}): Promise<BatchResult> {
     return this.#transport.sendRequest({
       segments: ["events"],
+      expectedMember: "outcome",
       query: { producer, previous_position: previousPosition },
       body: events.map(encodeJson).join("\n"),
       headers: { "content-type": "application/x-ndjson" },
@@ -76,7 +80,7 @@ export class Client {
   }
 
   readKey<V = Record<string, unknown>>(keyType: string, key: string): Promise<KeyState<V>> {
-    return this.#transport.sendRequest({ segments: ["keys", keyType, key] });
+    return this.#transport.sendRequest({ segments: ["keys", keyType, key], expectedMember: "values" });
   }
 
   /** Yields the entries of a map state. Each page of them is a separate read. */
@@ -85,16 +89,21 @@ export class Client {
     do {
       page = await this.#transport.sendRequest<NonNullable<typeof page>>({
         segments: ["keys", keyType, key, "maps", name],
+        expectedMember: "entries",
         query: { first_entry_key: page?.next_entry_key },
       });
-      yield* Object.entries(page.entries);
+      // An object lists integer-like keys first, whatever their order in the JSON.
+      yield* Object.entries(page.entries).sort(([left], [right]) => Buffer.compare(Buffer.from(left), Buffer.from(right)));
     } while (page.next_entry_key !== undefined);
   }
 
   /** Claims one share of a subscription. */
   async subscribe<T = unknown>(output: string, subscription: string, options: SubscriptionOptions = {}): Promise<Consumer<T>> {
-    const { cursor, memberIndex = 0, memberCount = 1 } = options;
-    const application = await this.#transport.sendRequest<{ founding_partitions: number[] }>({ segments: ["application"] });
+    const { cursor, rewind, memberIndex = 0, memberCount = 1 } = options;
+    const application = await this.#transport.sendRequest<{ founding_partitions: number[] }>({
+      segments: ["application"],
+      expectedMember: "founding_partitions",
+    });
     const all = application.founding_partitions;
     if (!(memberIndex >= 0 && memberIndex < memberCount && memberCount <= all.length)) {
       throw new RangeError(
@@ -104,7 +113,8 @@ export class Client {
     const segments = ["outputs", output, "subscriptions", subscription];
     const claim = await this.#transport.sendRequest<{ cursor: string }>({
       segments: [...segments, "claim"],
-      body: JSON.stringify({ cursor, partitions: all.filter((_, index) => index % memberCount === memberIndex) }),
+      expectedMember: "cursor",
+      body: JSON.stringify({ cursor, rewind: rewind || undefined, partitions: all.filter((_, index) => index % memberCount === memberIndex) }),
     });
     const consumer = new Consumer<T>(this.#transport, segments, claim.cursor);
     // A split's new partition waits for an acknowledgement that a crash may have omitted.

@@ -35,6 +35,7 @@ export class Consumer<T> {
   fetchPage(waitMillis = 5_000): Promise<Page<T>> {
     return this.#transport.sendRequest({
       segments: [...this.#segments, "fetch"],
+      expectedMember: "emits",
       query: { wait_ms: waitMillis },
       body: JSON.stringify({ cursor: this.#cursor }),
       waitMillis,

@@ -6,6 +6,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 const TRANSIENT_STATUSES = [429, 502, 503, 504];
 const ATTEMPT_TIMEOUT_MILLIS = 20_000;
 const MAX_BACKOFF_MILLIS = 1_000;
+const PROBLEM_PREFIX = "urn:dockslip:problem:";
+const OUTCOMES: unknown[] = ["not_applied", "failed", "unknown"];
 
 export interface ClientOptions {
   /** The HTTP addresses of some nodes. */
@@ -38,13 +40,15 @@ export class DockslipError extends Error {
     mayBeApplied: boolean,
   ) {
     super(problem.detail);
-    this.type = problem.type.replace("urn:dockslip:problem:", "");
+    this.type = problem.type.replace(PROBLEM_PREFIX, "");
     this.outcome = mayBeApplied && problem.outcome === "not_applied" ? "unknown" : problem.outcome;
   }
 }
 
 export interface Request {
   segments: string[];
+  /** A member of a node's successful answer. Without it, that answer is an empty object. */
+  expectedMember?: string;
   query?: Record<string, string | number | undefined>;
   /** Makes the request a POST. */
   body?: string;
@@ -53,11 +57,7 @@ export interface Request {
   waitMillis?: number;
 }
 
-interface Answer {
-  status: number;
-  document: unknown;
-  retryAfterMillis: number;
-}
+type Answer = { document: object } | { problem: Problem; isTransient: boolean; retryAfterMillis: number };
 
 /** Sends idempotent requests, and moves to the next node after a transient failure. */
 export class Transport {
@@ -71,7 +71,11 @@ export class Transport {
     if (this.#nodes.length === 0 || this.#nodes.some((node) => !/^https?:$/.test(node.protocol) || node.pathname !== "/")) {
       throw new TypeError(`urls is [${options.urls}]; expected at least one, each of the form https://HOST:PORT`);
     }
-    this.#options = options;
+    const token = options.token?.trim();
+    if (token && !/^[ -~]+$/.test(token)) {
+      throw new TypeError("token must be printable ASCII");
+    }
+    this.#options = { ...options, token };
     this.#timeoutMillis = options.timeoutMillis ?? 60_000;
     this.#nodeIndex = Math.floor(Math.random() * this.#nodes.length);
   }
@@ -81,17 +85,19 @@ export class Transport {
     let mayBeApplied = false;
     for (let backoffMillis = 50; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
       const nodeIndex = this.#nodeIndex;
-      const { status, document, retryAfterMillis } = await this.#sendAttempt(this.#nodes[nodeIndex], request);
-      if (status < 300) {
-        return document as T;
+      const answer = await this.#sendAttempt(this.#nodes[nodeIndex], request);
+      if ("document" in answer) {
+        return answer.document as T;
       }
-      const problem = document as Problem;
+      const { problem, isTransient, retryAfterMillis } = answer;
+      if (isTransient) {
+        this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+      }
       const delayMillis = Math.max(retryAfterMillis, (backoffMillis * (1 + Math.random())) / 2);
-      if (!TRANSIENT_STATUSES.includes(status) || performance.now() + delayMillis >= deadline) {
+      if (!isTransient || performance.now() + delayMillis >= deadline) {
         throw new DockslipError(problem, mayBeApplied);
       }
       mayBeApplied ||= problem.outcome === "unknown";
-      this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
       await sleep(delayMillis);
     }
   }
@@ -99,6 +105,8 @@ export class Transport {
   /** Unlike `fetch`, `http.request` takes a certificate authority, and leaves a key `..` in the path. */
   async #sendAttempt(node: URL, request: Request): Promise<Answer> {
     const { token, caCertificate } = this.#options;
+    // A node that hangs leaves time for two others.
+    const timeoutMillis = Math.min(this.#timeoutMillis / Math.min(this.#nodes.length, 3), ATTEMPT_TIMEOUT_MILLIS);
     const outgoing = (node.protocol === "https:" ? https : http).request(node, {
       method: request.body === undefined ? "GET" : "POST",
       path: formatPath(request),
@@ -108,7 +116,7 @@ export class Transport {
         ...request.headers,
       },
       ca: caCertificate,
-      signal: AbortSignal.timeout(Math.min(this.#timeoutMillis, ATTEMPT_TIMEOUT_MILLIS) + (request.waitMillis ?? 0)),
+      signal: AbortSignal.timeout(Math.ceil(timeoutMillis + (request.waitMillis ?? 0))),
     });
     let response: http.IncomingMessage;
     let content: string;
@@ -117,15 +125,22 @@ export class Transport {
       content = await readText(response);
     } catch (error) {
       if (/CERT|SIGNATURE/.test((error as NodeJS.ErrnoException).code ?? "")) {
-        throw error;
+        const problem: Problem = { type: "no-response", detail: `${node.host}: ${error}`, outcome: "not_applied" };
+        return { problem, isTransient: false, retryAfterMillis: 0 };
       }
-      return createFailure(504, `${node.host}: ${error}`);
+      return createUnknownFailure(`${node.host}: ${error}`);
     }
     const status = response.statusCode ?? 502;
-    if (!response.headers["content-type"]?.includes("json")) {
-      return createFailure(Math.max(status, 300), `${node.host} answered with status ${status}, and without JSON`);
+    const document = parseObject(content);
+    const retryAfterMillis = 1000 * (Number(response.headers["retry-after"]) || 0);
+    if (document && status >= 300 && isProblem(document)) {
+      return { problem: document, isTransient: TRANSIENT_STATUSES.includes(status), retryAfterMillis };
     }
-    return { status, document: JSON.parse(content), retryAfterMillis: 1000 * (Number(response.headers["retry-after"]) || 0) };
+    const { expectedMember } = request;
+    if (document && status < 300 && (expectedMember ? expectedMember in document : Object.keys(document).length === 0)) {
+      return { document };
+    }
+    return createUnknownFailure(`${node.host} answered with status ${status}, and not as a Dockslip node`, retryAfterMillis);
   }
 }
 
@@ -136,6 +151,19 @@ function formatPath({ segments, query = {} }: Request): string {
   return `/v1/${segments.map(encodeURIComponent).join("/")}${parameters.length > 0 ? "?" : ""}${parameters.join("&")}`;
 }
 
-function createFailure(status: number, detail: string): Answer {
-  return { status, document: { type: "no-response", detail, outcome: "unknown" }, retryAfterMillis: 0 };
+function parseObject(content: string): Record<string, unknown> | undefined {
+  try {
+    const document = JSON.parse(content);
+    return document?.constructor === Object ? document : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function isProblem(document: Record<string, unknown>): document is Problem {
+  return String(document.type).startsWith(PROBLEM_PREFIX) && OUTCOMES.includes(document.outcome) && "detail" in document;
+}
+
+function createUnknownFailure(detail: string, retryAfterMillis = 0): Answer {
+  return { problem: { type: "no-response", detail, outcome: "unknown" }, isTransient: true, retryAfterMillis };
 }

@@ -8,6 +8,7 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.client.ManualConsumer;
+import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
@@ -43,7 +44,8 @@ final class SubscriptionRequest {
   private record ClaimBody(
       @Nullable String cursor,
       @Nullable List<@Nullable Integer> partitions,
-      @Nullable List<@Nullable Integer> excludedPartitions) {}
+      @Nullable List<@Nullable Integer> excludedPartitions,
+      @Nullable Boolean rewind) {}
 
   private record CursorBody(@Nullable String cursor) {}
 
@@ -76,7 +78,9 @@ final class SubscriptionRequest {
   /** Fences earlier consumers, and continues from the body's cursor or the acknowledged one. */
   CompletableFuture<ApiResponse> claimPartitions(byte[] body) {
     ClaimBody claim =
-        body.length == 0 ? new ClaimBody(null, null, null) : Json.decode(body, ClaimBody.class);
+        body.length == 0
+            ? new ClaimBody(null, null, null, null)
+            : Json.decode(body, ClaimBody.class);
     SortedMap<Integer, Cursor> stored =
         claim.cursor() == null ? new TreeMap<>() : decodeCursors(claim.cursor());
     SortedMap<Integer, Cursor> cursors = Collections.synchronizedSortedMap(new TreeMap<>());
@@ -88,6 +92,9 @@ final class SubscriptionRequest {
               .thenAccept(
                   claimed -> {
                     Cursor start = stored.getOrDefault(partition, claimed);
+                    if (!Boolean.TRUE.equals(claim.rewind())) {
+                      checkNotBehind(partition, start, claimed);
+                    }
                     cursors.put(
                         partition,
                         new Cursor(claimed.epoch(), start.sequence(), start.historyId()));
@@ -100,6 +107,20 @@ final class SubscriptionRequest {
                     ? new SubscriptionRequest(context, request).claimPartitions(body)
                     : CompletableFuture.completedFuture(
                         ApiResponse.ofJson(new CursorBody(encodeCursors(cursors)))));
+  }
+
+  /**
+   * Either another consumer has handled the emits in between, or this one has lost their effects.
+   * Only its operator knows which. The claim has fenced the earlier consumers all the same.
+   */
+  private static void checkNotBehind(int partition, Cursor start, Cursor acknowledged) {
+    if (start.sequence() < acknowledged.sequence()) {
+      throw new Problem(
+              ProblemType.CONFLICT,
+              "the cursor is at sequence %d of partition %d, but the subscription has acknowledged %d. If another consumer has handled those emits, as before a change of member_count, claim without the cursor. To get them again, set 'rewind'"
+                  .formatted(start.sequence(), partition, acknowledged.sequence()))
+          .addMember("outcome", Outcome.Status.UNKNOWN);
+    }
   }
 
   /**
