@@ -16,7 +16,7 @@ import java.util.Optional;
 public interface Timers {
   /** Sets timer {@code name} to fire after {@code delay}, replacing any timer of that name. */
   default void set(String name, Duration delay) {
-    set(name, computeDueTime(delay));
+    set(name, computeDueTimeOf(name, delay));
   }
 
   /** Sets timer {@code name} to fire at {@code dueTime}, replacing any timer of that name. */
@@ -24,7 +24,7 @@ public interface Timers {
 
   /** Like {@link #set(String, Duration)}, with a payload for {@link FiredTimer#decodePayload}. */
   default <T> void set(String name, Duration delay, Codec<T> codec, T payload) {
-    set(name, computeDueTime(delay), codec, payload);
+    set(name, computeDueTimeOf(name, delay), codec, payload);
   }
 
   /** Like {@link #set(String, Instant)}, with a payload for {@link FiredTimer#decodePayload}. */
@@ -41,4 +41,12 @@ public interface Timers {
    * sum, plus the uncertainty between the replicas' clocks.
    */
   Instant computeDueTime(Duration delay);
+
+  private Instant computeDueTimeOf(String name, Duration delay) {
+    try {
+      return computeDueTime(delay);
+    } catch (IllegalArgumentException cause) {
+      throw new IllegalArgumentException("timer '" + name + "': " + cause.getMessage(), cause);
+    }
+  }
 }

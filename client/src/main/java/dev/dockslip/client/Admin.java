@@ -226,6 +226,17 @@ public final class Admin {
    */
   public CompletableFuture<List<Response.OpenCall>> listOpenCalls(
       Duration minAge, int limit, Predicate<? super Response.OpenCall> condition) {
+    return listOpenCalls(minAge, limit, call -> true, condition);
+  }
+
+  /**
+   * Like {@link #listOpenCalls(Duration, int, Predicate)}, for the calls that pass {@code filter}.
+   */
+  public CompletableFuture<List<Response.OpenCall>> listOpenCalls(
+      Duration minAge,
+      int limit,
+      Predicate<? super Response.OpenCall> filter,
+      Predicate<? super Response.OpenCall> condition) {
     Ranges.checkRange("minAge", minAge, Duration.ZERO, Duration.ofMillis(Long.MAX_VALUE));
     return PartitionListing.listEntries(
         router,
@@ -237,7 +248,9 @@ public final class Admin {
                     new Request.ListOpenCalls(partition, minAge.toMillis(), pageToken),
                     Response.OpenCalls.class)
                 .thenApply(
-                    page -> new PartitionListing.Page<>(page.calls(), page.nextPageToken())));
+                    page ->
+                        new PartitionListing.Page<>(
+                            page.calls().stream().filter(filter).toList(), page.nextPageToken())));
   }
 
   /** Reads the backlog, timer lag and subscription lags of {@code partition}. */

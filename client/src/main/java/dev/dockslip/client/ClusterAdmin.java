@@ -144,7 +144,12 @@ public final class ClusterAdmin {
                                   nodeId,
                                   request,
                                   response -> {
-                                    if (responseType.isInstance(response)) {
+                                    if (response instanceof Response.Failure failure
+                                        && failure.code() == ErrorCode.FORBIDDEN) {
+                                      result.completeExceptionally(
+                                          DockslipException.fromResponse(
+                                              "the query of node " + nodeId, response));
+                                    } else if (responseType.isInstance(response)) {
                                       responses.put(nodeId, responseType.cast(response));
                                       if (responses.size() == nodeIds.size()) {
                                         finish.run();

@@ -87,7 +87,7 @@ final class AttemptEvaluator {
 
   private Decision evaluateProvisionalRefusal(
       Attempt attempt, AttemptResult.ProvisionalRefusal provisional, long nowNanos) {
-    String reason = "HTTP status " + provisional.refusal().status();
+    String reason = provisional.reason();
     if (provisional.isConflict() && attempt.call.isAtMostOnce()) {
       return new Complete(createUnknownOutcome(reason));
     }

@@ -11,17 +11,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts a partition's handler runs, and estimates its hottest keys from one run in about 32. Keys
- * are counted by the Misra-Gries algorithm, in bounded space. It also averages the commit latency,
- * and samples whether a worker thread runs the partition.
+ * Counts a partition's handler runs, and estimates its hottest keys from a sample, which thins from
+ * every run to one in about 32 as the rate grows. Keys are counted by the Misra-Gries algorithm, in
+ * bounded space. It also averages the commit latency, and samples whether a worker thread runs the
+ * partition.
  */
 public final class LoadSampler {
   private static final int MEAN_STRIDE = 32;
+  private static final int RUNS_PER_STRIDE_INCREMENT = 64;
   private static final int MAX_COUNTED_KEYS = 128;
   private static final int MAX_HOT_KEYS = 3;
 
   /** Fewer samples of a key are likely to be chance. */
   private static final int MIN_HOT_KEY_SAMPLES = 4;
+
+  private static final int MIN_HOT_KEY_RUNS = 16;
 
   /** The latency of fewer runs is mostly noise. Under overload, they come in very few batches. */
   private static final int MIN_LATENCY_RUN_COUNT = 100;
@@ -42,8 +46,10 @@ public final class LoadSampler {
 
   private final Map<List<String>, Integer> sampleCounts = new LinkedHashMap<>();
   private final AtomicLong totalRunCount = new AtomicLong();
-  private int runsUntilSample = MEAN_STRIDE;
+  private int runsUntilSample = 1;
+  private long lastSampleRunCount;
   private long windowStartRunCount;
+  private long previousWindowRunCount;
   private long commitCount;
   private long totalCommitNanos;
   private int tickCount;
@@ -84,18 +90,28 @@ public final class LoadSampler {
   }
 
   private synchronized void addSample(List<String> key) {
-    runsUntilSample = random.nextInt(1, 2 * MEAN_STRIDE);
-    sampleCounts.merge(key, 1, Integer::sum);
+    runsUntilSample = random.nextInt(1, 2 * getMeanStride());
+    // A sample stands for the window's runs since the previous one, so no key exceeds the total.
+    long runCount = totalRunCount.get();
+    int weight = (int) (runCount - Math.max(lastSampleRunCount, windowStartRunCount));
+    lastSampleRunCount = runCount;
+    sampleCounts.merge(key, weight, Integer::sum);
     if (sampleCounts.size() > MAX_COUNTED_KEYS) {
-      sampleCounts.replaceAll((_, count) -> count - 1);
-      sampleCounts.values().removeIf(count -> count == 0);
+      sampleCounts.replaceAll((_, count) -> count - weight);
+      sampleCounts.values().removeIf(count -> count <= 0);
     }
   }
 
+  private int getMeanStride() {
+    long runCount = Math.max(totalRunCount.get() - windowStartRunCount, previousWindowRunCount);
+    return Math.clamp(runCount / RUNS_PER_STRIDE_INCREMENT, 1, MEAN_STRIDE);
+  }
+
   private synchronized void endWindow(double seconds) {
+    int minRunCount = Math.max(MIN_HOT_KEY_RUNS, MIN_HOT_KEY_SAMPLES * getMeanStride());
     List<Response.HotKey> hotKeys =
         sampleCounts.entrySet().stream()
-            .filter(entry -> entry.getValue() >= MIN_HOT_KEY_SAMPLES)
+            .filter(entry -> entry.getValue() >= minRunCount)
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .limit(MAX_HOT_KEYS)
             .map(
@@ -103,7 +119,7 @@ public final class LoadSampler {
                     new Response.HotKey(
                         entry.getKey().getFirst(),
                         entry.getKey().getLast(),
-                        Math.round(entry.getValue() / seconds * MEAN_STRIDE)))
+                        Math.round(entry.getValue() / seconds)))
             .toList();
     long runCount = totalRunCount.get() - windowStartRunCount;
     long commitLatencyMicros =
@@ -120,6 +136,7 @@ public final class LoadSampler {
     busyTickCount = 0;
     commitCount = 0;
     totalCommitNanos = 0;
+    previousWindowRunCount = runCount;
     windowStartRunCount += runCount;
     sampleCounts.clear();
   }

@@ -46,7 +46,8 @@ public sealed interface AttemptResult {
    *
    * @param isConflict whether an at-most-once call must treat it as {@link Ambiguous}
    */
-  record ProvisionalRefusal(Refused refusal, boolean isConflict, long retryAfterMillis)
+  record ProvisionalRefusal(
+      Refused refusal, String reason, boolean isConflict, long retryAfterMillis)
       implements AttemptResult {}
 
   /** Like {@link Ambiguous}, for an answer that every retry is likely to get too. */
@@ -82,16 +83,29 @@ public sealed interface AttemptResult {
       case SUCCEEDED -> new Definite(0, response.body());
       case CALL_REFUSED -> new Definite(status, response.body());
       case ATTEMPT_REFUSED -> new Refused(status, response.body());
-      case NOT_PROCESSED -> new NotProcessed("HTTP status " + status, retryAfterMillis);
-      case UNKNOWN -> new Ambiguous("HTTP status " + status, retryAfterMillis);
-      case CALL_UNKNOWN -> createUnknownOutcome("HTTP status " + status + " is final");
+      case NOT_PROCESSED -> new NotProcessed(describeStatus(response), retryAfterMillis);
+      case UNKNOWN -> new Ambiguous(describeStatus(response), retryAfterMillis);
+      case CALL_UNKNOWN -> createUnknownOutcome(describeStatus(response) + " is final");
       case REFUSED_IF_REPEATED, CONFLICT ->
           new ProvisionalRefusal(
               new Refused(status, response.body()),
+              describeStatus(response),
               verdict == ResponseClassifier.Verdict.CONFLICT,
               retryAfterMillis);
-      case UNKNOWN_IF_REPEATED -> new Unusable("HTTP status " + status, retryAfterMillis);
+      case UNKNOWN_IF_REPEATED -> new Unusable(describeStatus(response), retryAfterMillis);
     };
+  }
+
+  /** Names a redirect's target, without the parts that can hold a credential. */
+  private static String describeStatus(ServiceResponse response) {
+    return "HTTP status "
+        + response.status()
+        + response
+            .findHeader("Location")
+            .filter(
+                location -> response.status() / 100 == 3 && location.length() <= MAX_REASON_LENGTH)
+            .map(location -> " with Location " + location.replaceAll("(?<=//)[^/]*@|[?#].*", ""))
+            .orElse("");
   }
 
   /** Runs one attempt of {@code endpoint} on the calling thread. */

@@ -26,6 +26,7 @@ final class ConsoleRoutes {
           "maps",
           "navigation",
           "overview",
+          "pointing",
           "polling",
           "record",
           "search");

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -51,7 +53,7 @@ final class OperatorRoutes {
         Route.get("/v1/keys/{type}/{key}/dead-letters", Role.CONSUME)
             .handleRequest(this::listKeyDeadLetters),
         Route.get("/v1/open-calls", Role.CONSUME)
-            .acceptQuery("limit", "min_age_ms")
+            .acceptQuery("limit", "min_age_ms", "contains")
             .handleRequest(this::listOpenCalls),
         createKeyRoute("pause", Admin::pauseKey),
         startCommandRoute("erase")
@@ -116,14 +118,25 @@ final class OperatorRoutes {
         Duration.ofMillis(request.getNumber("min_age_ms", 0, Long.MAX_VALUE, defaultMillis));
     int limit = getLimit(request);
     ListingMemory memory = new ListingMemory(listingBudget);
+    String text = request.parameters().getOrDefault("contains", "");
+    AtomicInteger visitedCount = new AtomicInteger();
+    BooleanSupplier isPartial = () -> visitedCount.get() > FailureSearch.MAX_VISITED_COUNT;
     return context
         .getClient()
         .getAdmin()
-        .listOpenCalls(minAge, limit + 1, memory::reserveCall)
+        .listOpenCalls(
+            minAge,
+            limit + 1,
+            call ->
+                visitedCount.incrementAndGet() > FailureSearch.MAX_VISITED_COUNT
+                    || call.key().contains(text)
+                    || call.lastError().contains(text),
+            call -> !isPartial.getAsBoolean() && memory.reserveCall(call))
         .thenApply(OpenCallJson::convertCalls)
         .thenApply(
             calls -> {
-              boolean hasMore = calls.size() > limit || memory.isExhausted();
+              boolean hasMore =
+                  calls.size() > limit || memory.isExhausted() || isPartial.getAsBoolean();
               return encodeListing(
                   new EntryList(calls.stream().limit(limit).toList(), hasMore), calls, memory);
             })

@@ -108,7 +108,7 @@ public final class DockslipCommand {
   }
 
   /** A write to a pipe fails when its reader, such as {@code head}, needs no more output. */
-  private static boolean isStandardOutputPipe() {
+  static boolean isStandardOutputPipe() {
     try {
       int mode = (Integer) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode");
       return (mode & FILE_TYPE_MASK) == FILE_TYPE_PIPE;

@@ -36,6 +36,30 @@ final class ExportCommand extends KeyQueryCommand {
       description = "The file, which appears once it is complete (default: standard output).")
   @Nullable Path file;
 
+  /** Tells a failed write from the export's other failures. */
+  private static final class StandardOutput extends FileOutputStream {
+    private volatile boolean hasFailed;
+
+    StandardOutput() {
+      super(FileDescriptor.out);
+    }
+
+    @Override
+    public void write(byte[] bytes) throws IOException {
+      write(bytes, 0, bytes.length);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        super.write(bytes, offset, length);
+      } catch (IOException failure) {
+        hasFailed = true;
+        throw failure;
+      }
+    }
+  }
+
   @Override
   void execute(DockslipClient client) {
     client.checkKeyType(keyType);
@@ -45,20 +69,20 @@ final class ExportCommand extends KeyQueryCommand {
             "%s in timeline %x of cluster %s"
                 .formatted(createQuery(), placement.timelineId(), placement.clusterId()),
             Math.min(MAX_SLICE_COUNT, SLICES_PER_PARTITION * placement.partitions().size()));
+    StandardOutput standardOutput = new StandardOutput();
     try {
       if (file == null) {
         ExportProgress progress =
-            new Export(
-                    client.getKeyReader(),
-                    createQuery(),
-                    initial,
-                    new FileOutputStream(FileDescriptor.out))
+            new Export(client.getKeyReader(), createQuery(), initial, standardOutput)
                 .run(this::printProgress);
         printProgress(progress);
       } else {
         exportToFile(client, initial, file);
       }
     } catch (IOException | InterruptedException exception) {
+      if (standardOutput.hasFailed && DockslipCommand.isStandardOutputPipe()) {
+        return;
+      }
       throw new IllegalStateException(
           "the export is incomplete: "
               + (exception instanceof FileSystemException ? exception : exception.getMessage())

@@ -7,6 +7,7 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -151,9 +152,32 @@ final class KeyCommands {
   static final class Erase extends SingleKeyCommand {
     @Override
     void execute(DockslipClient client) {
-      awaitCommand(
-          client.getAdmin().eraseKey(keyType, key),
-          "Erased " + describeKey() + "; the nodes remove its bytes within erasure.deadline");
+      // Emits and the archive can hold data of a key that has none itself, so it is erased anyway.
+      String message =
+          hasData(client)
+              ? "Erased " + describeKey() + "; the nodes remove its bytes within erasure.deadline"
+              : "No such key: "
+                  + describeKey()
+                  + " has no state and no journal. Check its spelling, unless it was already deleted; any emits and backups under that name are removed within erasure.deadline";
+      awaitCommand(client.getAdmin().eraseKey(keyType, key), message);
+    }
+
+    /** A key that cannot be read counts, since an unfinished erasure refuses reads. */
+    private boolean hasData(DockslipClient client) {
+      try {
+        Response.KeyState state = client.getStateReader().readKey(keyType, key).join();
+        return !state.values().isEmpty()
+            || !state.timers().isEmpty()
+            || !state.openCallIds().isEmpty()
+            || state.paused()
+            || state.inboxSize() > 0
+            || state.openInvocationId() != 0
+            || !client.getStateReader().listMapNames(keyType, key).join().names().isEmpty()
+            || !client.getAdmin().listKeyDeadLetters(keyType, key).join().failures().isEmpty()
+            || !client.getJournalReader().readJournal(keyType, key, 1).join().records().isEmpty();
+      } catch (CompletionException _) {
+        return true;
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.config.SettingsFile;
 import dev.dockslip.server.security.TokenTable;
 import dev.dockslip.server.setup.ChartValues;
+import dev.dockslip.server.setup.NodeAddress;
 import dev.dockslip.server.setup.SetupDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -58,6 +59,8 @@ final class SetupCommands {
   }
 
   abstract static class NodeListCommand extends CertificateCommand {
+    static final int DEFAULT_BASE_PORT = 7400;
+
     @Parameters(
         arity = "1..*",
         split = ",",
@@ -68,8 +71,11 @@ final class SetupCommands {
     @Option(
         names = "--base-port",
         paramLabel = "PORT",
-        description = "The first port of a host that names none (default: ${DEFAULT-VALUE}).")
-    int basePort = 7400;
+        description =
+            "The first port of a host that names none (default: that of the first node, or "
+                + DEFAULT_BASE_PORT
+                + ").")
+    @Nullable Integer basePort;
 
     @Option(
         names = "--zones",
@@ -78,8 +84,9 @@ final class SetupCommands {
         description = "Assigned in turn to the hosts that name no zone.")
     List<String> zones = new ArrayList<>();
 
-    SetupDirectory.Nodes getNodes() {
-      return new SetupDirectory.Nodes(hosts, basePort, zones, extraHostNames);
+    SetupDirectory.Nodes getNodes(int defaultBasePort) {
+      return new SetupDirectory.Nodes(
+          hosts, basePort == null ? defaultBasePort : basePort, zones, extraHostNames);
     }
   }
 
@@ -145,7 +152,7 @@ final class SetupCommands {
             "restore --config node-ID/node.properties --from %s   # on one node; it prints the command for the others"
                 .formatted(ArchiveSettings.parseLocation(restoreSource, Path.of("")));
       }
-      setup.createCluster(getNodes(), dataDirectory.toAbsolutePath(), settings);
+      setup.createCluster(getNodes(DEFAULT_BASE_PORT), dataDirectory.toAbsolutePath(), settings);
       output.printf(
           """
           Wrote the files of %d nodes to %s. Keep the subdirectory authority off the nodes.
@@ -185,7 +192,21 @@ final class SetupCommands {
   static final class InitNodes extends NodeListCommand {
     @Override
     void run(SetupDirectory setup, PrintWriter output) throws IOException {
-      setup.addNodes(getNodes()).forEach(nodeId -> output.println(setup.getNodeFile(nodeId)));
+      NodeAddress firstNode = setup.readAddresses().firstEntry().getValue();
+      List<Integer> nodeIds = setup.addNodes(getNodes(firstNode.port()));
+      nodeIds.forEach(nodeId -> output.println(setup.getNodeFile(nodeId)));
+      setup
+          .readAddresses()
+          .forEach(
+              (nodeId, address) -> {
+                if (nodeIds.contains(nodeId)
+                    && address.zone().isEmpty()
+                    && !firstNode.zone().isEmpty()) {
+                  output.printf(
+                      "NO ZONE: the cluster has zones, but node %d has none. Set member.%d.zone in its file.%n",
+                      nodeId, nodeId);
+                }
+              });
     }
   }
 

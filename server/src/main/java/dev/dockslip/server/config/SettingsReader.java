@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts settings to typed values, with errors that name the setting.
@@ -31,6 +32,7 @@ public final class SettingsReader {
   private static final String VARIABLE_PREFIX = "DOCKSLIP_SETTING_";
 
   private static final Pattern QUOTED_VALUE = Pattern.compile("([\"']).*\\1");
+  private static final Pattern SECRET_NAME = Pattern.compile("secret|password|token$");
   private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,18}) *([a-z]*)");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of("", 1L, "b", 1L, "kib", 1L << 10, "mib", 1L << 20, "gib", 1L << 30, "tib", 1L << 40);
@@ -76,8 +78,11 @@ public final class SettingsReader {
     } catch (IllegalArgumentException | ArithmeticException exception) {
       throw new ConfigurationException(
           describeLine(name)
-              + "setting %s = %s: %s"
-                  .formatted(describeSetting(name, givenName), value, exception.getMessage()),
+              + "setting %s%s: %s"
+                  .formatted(
+                      describeSetting(name, givenName),
+                      describeValue(name, value),
+                      exception.getMessage()),
           exception);
     }
   }
@@ -192,6 +197,13 @@ public final class SettingsReader {
           "variables %s and %s both override setting %s".formatted(otherVariable, variable, name));
     }
     unreadSettings.put(name, value);
+  }
+
+  /** Omits a secret, and the user information of a URI. */
+  private static String describeValue(String name, @Nullable String value) {
+    return value == null || SECRET_NAME.matcher(name).find()
+        ? ""
+        : " = " + value.replaceFirst("//.*@", "//");
   }
 
   private String describeOtherSpelling(String name) {

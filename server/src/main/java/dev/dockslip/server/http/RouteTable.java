@@ -129,6 +129,10 @@ final class RouteTable {
     }
     String mediaType =
         Objects.toString(HttpUtil.getMimeType(head), "").trim().toLowerCase(Locale.ROOT);
+    // RFC 6839: a type with this suffix can be processed as JSON.
+    if (mediaType.endsWith("+json") && route.mediaTypes().contains(Json.MEDIA_TYPE)) {
+      return Json.MEDIA_TYPE;
+    }
     if (!route.mediaTypes().contains(mediaType)) {
       throw new Problem(
           ProblemType.UNSUPPORTED_MEDIA_TYPE,

@@ -3,6 +3,7 @@ package dev.dockslip.server.logging;
 import java.util.Arrays;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMDCAdapter;
 import org.slf4j.helpers.BasicMarkerFactory;
@@ -24,6 +25,8 @@ public final class JsonLogProvider implements SLF4JServiceProvider {
 
     System.getProperties().putIfAbsent("slf4j.provider", JsonLogProvider.class.getName());
     System.getProperties().putIfAbsent("slf4j.internal.verbosity", "WARN");
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
   }
 
   @Override

@@ -249,7 +249,7 @@ public final class SetupDirectory {
         .collect(Collectors.joining(","));
   }
 
-  private NavigableMap<Integer, NodeAddress> readAddresses() throws IOException {
+  public NavigableMap<Integer, NodeAddress> readAddresses() throws IOException {
     NavigableMap<Integer, NodeAddress> addresses = new TreeMap<>();
     try (var nodeDirectories = Files.newDirectoryStream(directory, "node-[1-9]*")) {
       for (Path nodeDirectory : nodeDirectories) {

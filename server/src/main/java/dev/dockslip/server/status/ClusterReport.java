@@ -72,7 +72,7 @@ public record ClusterReport(
             cluster -> {
               List<CompletableFuture<PartitionReport>> reads =
                   listPartitionGroups(cluster).stream()
-                      .map(group -> readPartition(client.getAdmin(), group))
+                      .map(group -> readPartition(client.getAdmin(), cluster, group))
                       .toList();
               return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                   .thenCombine(
@@ -138,12 +138,21 @@ public record ClusterReport(
   }
 
   private static CompletableFuture<PartitionReport> readPartition(
-      Admin admin, ClusterStatus.GroupState group) {
+      Admin admin, ClusterStatus cluster, ClusterStatus.GroupState group) {
     Placement.Partition partition = group.assignment();
     Function<String, PartitionReport> createFailedReport =
         error ->
             new PartitionReport(
                 partition.id(), partition.replicas(), null, null, group.status(), error);
+    PartitionReport leaderless =
+        createFailedReport.apply("partition " + partition.id() + " has no leader");
+    long reachableCount =
+        cluster.nodes().stream()
+            .filter(node -> node.reachable() && partition.replicas().contains(node.member().id()))
+            .count();
+    if (group.leaderId() == 0 && 2 * reachableCount < partition.replicas().size()) {
+      return CompletableFuture.completedFuture(leaderless);
+    }
     CompletableFuture<PartitionReport> report =
         admin
             .findLeaderId(partition.id())
@@ -163,9 +172,6 @@ public record ClusterReport(
                         String.valueOf(requireNonNull(failure.getCause()).getMessage())));
     return group.leaderId() != 0
         ? report
-        : report.completeOnTimeout(
-            createFailedReport.apply("partition " + partition.id() + " has no leader"),
-            ELECTION_TIMEOUT_SECONDS,
-            TimeUnit.SECONDS);
+        : report.completeOnTimeout(leaderless, ELECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 }

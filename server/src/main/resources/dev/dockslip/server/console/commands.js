@@ -1,34 +1,9 @@
 // Buttons for operator commands. Each reports its outcome in the page's `outcomeText` element.
 
 import { formatKeyPath, sendRequest } from "./api.js";
-import { createBox, createElement } from "./elements.js";
+import { createBox, createElement, createErrorText, createKeyLink } from "./elements.js";
+import { findPointingError, markButtonAsChanged } from "./pointing.js";
 import { requestRefresh } from "./polling.js";
-
-/** The value of the button that was under the pointer when the user last moved or scrolled. */
-let pointedButtonValue;
-
-/** The pointer's position during a scroll by the wheel. A refresh can scroll the page too. */
-let wheelPosition;
-
-addEventListener("pointermove", ({ target }) => {
-  pointedButtonValue = target.value;
-  wheelPosition = undefined;
-});
-function followScrolling() {
-  if (wheelPosition) {
-    pointedButtonValue = document.elementFromPoint(...wheelPosition)?.value;
-  }
-}
-addEventListener("wheel", ({ clientX, clientY }) => {
-  wheelPosition = [clientX, clientY];
-  followScrolling();
-}, { passive: true });
-addEventListener("scroll", followScrolling);
-for (const type of ["scrollend", "click"]) {
-  addEventListener(type, () => {
-    wheelPosition = undefined;
-  });
-}
 
 /** The values of the buttons whose commands are running. A disabled button would lose the focus. */
 const busyButtonValues = new Set();
@@ -79,17 +54,24 @@ function createResolveButton(call, outcomeText) {
 function showResolveDialog(call, action, outcomeText) {
   const response = createElement("textarea", { name: "response", rows: 6, spellcheck: false });
   const refusalStatus = createElement("input", { name: "refusal_status", type: "number", min: 100, max: 599 });
-  const onsubmit = () => {
+  const errorText = createErrorText();
+  const onsubmit = async (event) => {
+    event.preventDefault();
     const query = refusalStatus.value && `?refusal_status=${refusalStatus.valueAsNumber}`;
-    sendCommand("Resolve", call, action + query, outcomeText, response.value);
+    if (await sendCommand("Resolve", call, action + query, outcomeText, response.value)) {
+      dialog.close();
+    } else {
+      errorText.textContent = outcomeText.textContent;
+    }
   };
   const dialog = createElement("dialog", { onclose: () => dialog.remove() }, createElement(
     "form",
-    { method: "dialog", onsubmit },
+    { onsubmit },
     createElement("h2", {}, `Resolve call ${call.name} of ${call.key}`),
     `Look up ${call.call_id} at the service${call.service ? ` ${call.service}` : ""}, and enter its outcome.`,
     createElement("label", {}, "Response body", response),
     createElement("label", {}, "Refusal status, unless the call succeeded", refusalStatus),
+    errorText,
     createBox(
       "actions",
       createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"),
@@ -107,25 +89,24 @@ function createCommandButton(label, target, action, outcomeText, question) {
       button.ariaBusy = true;
       await sendCommand(label, target, action, outcomeText);
       busyButtonValues.delete(button.value);
+      markButtonAsChanged(button.value);
       button.ariaBusy = false;
     }
   });
 }
 
-/**
- * A refresh can move another row's button under the pointer. A button therefore ignores the second
- * click of a double click, and a mouse that has not moved since it pointed at another element.
- */
+/** The button ignores the second click of a double click, and a click that may be meant for another row. */
 function createButton(label, { key_type, key }, action, outcomeText, runCommand) {
   const value = JSON.stringify([key_type, key, action]);
   const onclick = (event) => {
-    if (event.detail > 1) {
+    if (event.detail > 1 && event.pointerType === "mouse") {
       return;
     }
-    if (event.pointerType !== "mouse" || pointedButtonValue === value) {
-      runCommand(event.currentTarget);
+    const pointingError = findPointingError(event, value);
+    if (pointingError) {
+      showOutcome(outcomeText, "warning", pointingError);
     } else {
-      showOutcome(outcomeText, "warning", "This button has moved under the pointer. Move the mouse, and click again.");
+      runCommand(event.currentTarget);
     }
   };
   return createElement("button", { value, onclick, ariaBusy: busyButtonValues.has(value) }, label);
@@ -135,12 +116,23 @@ function showOutcome(outcomeText, className, textContent) {
   Object.assign(outcomeText, { className, textContent, hidden: false });
 }
 
+/** Returns whether the command has succeeded. */
 async function sendCommand(label, { key_type, key }, action, outcomeText, body) {
   try {
     await sendRequest("POST", `${formatKeyPath(key_type, key)}/${action}`, body);
-    showOutcome(outcomeText, "good", `${label} of ${key} is committed.`);
+    if (label === "Redrive" || label === "Retry") {
+      showOutcome(outcomeText, "muted", `${label} of ${key} is committed. If its handler fails again, it is listed again.`);
+    } else {
+      showOutcome(outcomeText, "good", `${label} of ${key} is committed.`);
+    }
+    return true;
   } catch (error) {
     showOutcome(outcomeText, "error", `${label} of ${key}: ${error.message}`);
+    if (label === "Skip" && error.status === 409) {
+      outcomeText.append(" To see and abandon its calls here, open ", createKeyLink({ key_type, key }), ".");
+    }
+    return false;
+  } finally {
+    requestRefresh();
   }
-  requestRefresh();
 }

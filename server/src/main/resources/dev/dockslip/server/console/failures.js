@@ -24,19 +24,20 @@ export function createFailureTable(failures, emptyText, createButtons) {
 
 export function createFailuresPage(signal, parameters) {
   const outcomeText = createOutcomeText();
+  const contains = parameters.get("contains") ?? "";
   const createList = (resource, title, emptyText, createButtons) =>
     createPagedList(signal, parameters, resource, title, (failures) =>
-      createFailureTable(failures, parameters.get("contains") ? "Nothing matches." : emptyText, (failure) => createButtons?.(failure, outcomeText)));
+      createFailureTable(failures, contains ? "Nothing matches." : emptyText, (failure) => createButtons?.(failure, outcomeText)));
 
   const calls = createBox("");
-  const callError = startPolling(signal, [calls], async () => {
-    const { entries, has_more } = await fetchJson("/v1/open-calls");
-    const table = createCallTable(entries, "No call has been open for long.", outcomeText);
+  const callError = (contains ? startCostlyPolling : startPolling)(signal, [calls], async () => {
+    const { entries, has_more } = await fetchJson(`/v1/open-calls?${new URLSearchParams({ contains })}`);
+    const table = createCallTable(entries, contains ? "Nothing matches." : "No call has been open for long.", outcomeText);
     setContent(calls, createBox("", table, has_more && createNote(`These are the first ${entries.length}.`)));
   });
 
   return [
-    createBox("row", createElement("h1", {}, "Failures"), createFilterForm(parameters.get("contains") ?? "")),
+    createBox("row", createElement("h1", {}, "Failures"), createFilterForm(contains)),
     outcomeText,
     createList("paused-keys", "Paused keys", "No key is paused.", createPausedKeyButtons),
     createPanel("open-calls", "Open calls", callError, calls),

@@ -20,5 +20,21 @@ export function formatMillis(millis) {
 
 export const formatTime = (instant) => instant.replace("T", " ").replace("Z", " UTC");
 
+/** Like `formatJson`, but shows a payload that is not JSON as its text, if it has one. */
+export function formatPayload(value) {
+  if (typeof value?.base64 === "string" && Object.keys(value).length === 1) {
+    try {
+      const bytes = Uint8Array.from(atob(value.base64), (character) => character.charCodeAt(0));
+      const text = new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+      if (/^[\P{Cc}\t\r\n]+$/u.test(text)) {
+        return text;
+      }
+    } catch {
+      // Binary data stays in base64.
+    }
+  }
+  return formatJson(value);
+}
+
 /** One line, with spaces at which it can wrap. */
 export const formatJson = (value) => JSON.stringify(value, null, 1).replace(/\n */g, " ");

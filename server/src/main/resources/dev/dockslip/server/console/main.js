@@ -11,6 +11,8 @@ import { createSearchPage } from "./search.js";
 
 const PAGES = new Map([["#failures", createFailuresPage], ["#key", createKeyPage], ["#keys", createKeysPage], ["#search", createSearchPage]]);
 
+const SESSION_RETRY_MILLIS = 1000;
+
 const main = document.querySelector("main");
 const searchForm = document.querySelector("#search");
 const signInForm = document.querySelector("#sign-in");
@@ -56,6 +58,7 @@ async function startSession() {
       showSignIn(error.message);
     } else if (error.status !== 401) {
       main.replaceChildren(createErrorText(error.message));
+      setTimeout(startSession, SESSION_RETRY_MILLIS);
     }
     return;
   }

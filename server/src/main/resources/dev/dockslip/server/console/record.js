@@ -1,9 +1,9 @@
 // One journal record as an item of a key's timeline.
 
 import { createBadge, createBox, createCode, createElement, createErrorText, createNote } from "./elements.js";
-import { formatJson, formatTime } from "./format.js";
+import { formatJson, formatPayload, formatTime } from "./format.js";
 
-const createJsonText = (value) => value !== undefined && createCode(formatJson(value));
+const createJsonText = (value) => value !== undefined && createCode(formatPayload(value));
 
 const createName = (name) => createElement("b", {}, name, " ");
 

@@ -117,6 +117,14 @@ class EncodedBodyTest {
     return sendBody("/v1/keys/script/" + key + "/events", contentType, coding, body);
   }
 
+  @Test
+  void mediaTypeWithTheJsonSuffixIsJson() {
+    byte[] event = "[]".getBytes(UTF_8);
+
+    sendBody("/v1/keys/script/suffix/events", "application/vnd.carrier+json", "identity", event)
+        .expectStatus(200);
+  }
+
   private static ApiClient.Answer sendBody(
       String path, String contentType, String coding, byte[] body) {
     return new ApiClient(cluster.nodes.getNode(1).getHttpUrl())

@@ -10,6 +10,7 @@ import dev.dockslip.server.ScriptedApplication;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.api.ApiClient;
+import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.export.Export;
 import dev.dockslip.server.export.ExportFile;
 import dev.dockslip.server.export.ExportProgress;
@@ -42,7 +43,7 @@ class KeySetCommandsTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new ScriptedCluster(directory, Map.of());
+    cluster = new ScriptedCluster(directory, Map.of("erasure.deadline", "1h"));
     api = new ApiClient(cluster.nodes.getNode(1).getHttpUrl());
     KEYS.stream()
         .map(
@@ -86,6 +87,30 @@ class KeySetCommandsTest {
             api.get("/v1/keys/script?cursor=AAAA")
                 .expectProblem(400, "invalid-request", "not_applied"))
         .contains("cursor");
+  }
+
+  @Test
+  void erasureNamesAKeyThatDoesNotExist() {
+    cluster.runScript("erased", Step.Action.INCREMENT.toStep());
+
+    assertThat(runCommand("key", "erase", "script", "erased\r").expectSuccess())
+        .startsWith("No such key");
+    assertThat(runCommand("key", "erase", "script", "erased").expectSuccess()).startsWith("Erased");
+  }
+
+  @Test
+  void exportToAClosedPipeIsNoFailure() throws Exception {
+    List<String> arguments =
+        List.of("export", "script", "--address", cluster.nodes.getClientAddresses().getFirst());
+    Process process =
+        new ProcessBuilder(
+                JavaCommand.create(
+                    List.of("-Xmx128m"), List.of(), DockslipCommand.class.getName(), arguments))
+            .start();
+    process.getInputStream().close();
+
+    assertThat(process.errorReader().readAllAsString()).doesNotContain("error:");
+    assertThat(process.waitFor()).isZero();
   }
 
   @Test

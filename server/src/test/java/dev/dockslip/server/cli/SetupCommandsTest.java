@@ -252,6 +252,17 @@ class SetupCommandsTest {
         .hasMessageNotContaining(token);
   }
 
+  @Test
+  void addedNodeFollowsThePortsAndNamesAMissingZone() {
+    runCommand("init", "--directory", directory, "--base-port", 13100, "--zones", "a,b,c", "x,x,x")
+        .expectSuccess();
+
+    assertThat(runCommand("init-nodes", "--directory", directory, "x").expectSuccess())
+        .contains("node 4 has none");
+
+    assertThat(loadNode(4).getMember().clientAddress()).isEqualTo("x:13109");
+  }
+
   private void initThreeNodes() {
     runCommand("init", "--directory", directory, "127.0.0.1", "127.0.0.1", "127.0.0.1")
         .expectSuccess();

@@ -57,6 +57,22 @@ class ArchiveSettingsTest {
         .doesNotContain("hidden");
   }
 
+  @Test
+  void refusedSecretIsNotPrinted() {
+    assertThatThrownBy(
+            () ->
+                parseSettings(
+                    Map.of(
+                        "archive.uri",
+                        "s3://bucket",
+                        "archive.s3.access-key-id",
+                        "id",
+                        "archive.s3.secret-access-key",
+                        "\"hidden\"")))
+        .hasMessageContaining("archive.s3.secret-access-key: expected a value without quotes")
+        .hasMessageNotContaining("hidden");
+  }
+
   private static ArchiveSettings parseSettings(Map<String, String> settings) {
     return ArchiveSettings.parseSettings(
         new SettingsReader(settings), BASE_DIRECTORY, /* erasureDeadline= */ null);

@@ -5,18 +5,24 @@ import static dev.dockslip.server.Conditions.waitUntil;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.Point;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.PointerInput;
+import org.openqa.selenium.interactions.Sequence;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -106,6 +112,24 @@ final class Browser implements AutoCloseable {
             return false;
           }
         });
+  }
+
+  void tapCenter(Rectangle target) {
+    PointerInput finger = new PointerInput(PointerInput.Kind.TOUCH, "finger");
+    Point center = target.getPoint().moveBy(target.width / 2, target.height / 2);
+    driver.perform(
+        List.of(
+            new Sequence(finger, 0)
+                .addAction(
+                    finger.createPointerMove(Duration.ZERO, PointerInput.Origin.viewport(), center))
+                .addAction(finger.createPointerDown(0))
+                .addAction(finger.createPointerUp(0))));
+  }
+
+  /** Fails the requests that match one of {@code urlPatterns}, and no others. */
+  void blockRequests(String... urlPatterns) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(urlPatterns)));
   }
 
   void submitText(String inputName, String text) {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.interactions.WheelInput;
@@ -57,6 +58,7 @@ class ConsoleTest {
   @BeforeEach
   void discardLog() {
     browser.openPage("about:blank");
+    browser.blockRequests();
     var _ = browser.readLog();
   }
 
@@ -94,6 +96,8 @@ class ConsoleTest {
     try {
       browser.waitForText("#nodes tbody tr:last-child", "unreachable");
       browser.waitForText("#health", "Unreachable nodes: 1");
+      cluster.nodes.getNode(2).kill();
+      browser.waitForText("#health", "Unreachable nodes: 2");
     } finally {
       cluster.nodes.start();
     }
@@ -124,8 +128,85 @@ class ConsoleTest {
 
     browser.submitText("where", "carrier = \"Smith and Sons\"");
     browser.waitForText("#keys", "Matching keys: 1", "searched " + MARKUP);
+    cluster.runScript("searched later", Step.Action.SET_CARRIER.with("Smith and Sons"));
+    browser.waitForText("#keys", "Matching keys: 2");
     browser.submitText("where", "!");
     browser.waitForText("#keys", "the filter is invalid");
+  }
+
+  @Test
+  void keysPageKeepsItsRowsAfterAFailureAndBack() {
+    IntStream.range(0, 150)
+        .mapToObj(
+            index -> cluster.submitScript("paged-" + index, Step.Action.SET_CARRIER.with("paged")))
+        .toList()
+        .forEach(Conditions::awaitResult);
+    openPage(cluster.nodes.getNode(1), "#keys?type=script&where=carrier%3Dpaged");
+    browser.waitForText("#keys", "Show more");
+    browser.blockRequests("*/v1/keys/*");
+    browser.pressElement("//button[.='Show more']");
+    browser.waitForText("#keys", "did not answer", "Show more");
+    browser.blockRequests();
+    waitUntil(
+        "all rows are shown",
+        () ->
+            Boolean.TRUE.equals(
+                browser.driver.executeScript(
+                    """
+        const button = document.querySelector("#keys > button");
+        button.hidden || button.click();
+        return button.hidden;""")));
+
+    browser.pressElement("//*[@id='keys']//tr[150]//a");
+    browser.waitForText("h1", "paged-");
+    browser.driver.navigate().back();
+
+    browser.waitForScript("document.querySelectorAll('#keys tbody tr').length === 150");
+  }
+
+  @Test
+  void pageRecoversFromAFailedStart() {
+    browser.blockRequests("*/v1/application");
+    try {
+      openPage(cluster.nodes.getNode(1), "");
+      browser.waitForText("main", "did not answer");
+    } finally {
+      browser.blockRequests();
+    }
+    browser.waitForText("#health", "Cluster");
+  }
+
+  /** The page has a clock of its own, so that the taps' distance does not depend on the machine. */
+  @Test
+  void tapOnAButtonThatHasJustMovedIsIgnored() {
+    openPage(cluster.nodes.getNode(1), "#key?type=script&key=.");
+    browser.waitForText("main", "a browser cannot request");
+    browser.driver.executeAsyncScript(
+        """
+        Promise.all(["commands", "failures", "elements"].map((name) => import(`/console/${name}.js`))).then(([commands, failures, elements]) => {
+          window.time = 0;
+          performance.now = () => time;
+          Object.defineProperty(Event.prototype, "timeStamp", { get: () => time });
+          const [table, outcomeText] = [elements.createBox(""), commands.createOutcomeText()];
+          document.querySelector("main").replaceChildren(table, outcomeText);
+          window.showRows = (...keys) => elements.setContent(table, failures.createFailureTable(
+            keys.map((key) => ({ key_type: "script", key, invocation_id: 1, error: "" })), "",
+            (letter) => commands.createDeadLetterButtons(letter, outcomeText)));
+          showRows("row-1", "row-2");
+        }).then(arguments[0]);
+        """);
+    Rectangle target = browser.driver.findElement(By.xpath("//button[.='Redrive']")).getRect();
+
+    browser.driver.executeScript("time = 5000");
+    browser.tapCenter(target);
+    browser.waitForText("#outcome", "Redrive of row-1");
+    browser.driver.executeScript("showRows('row-2')");
+    browser.driver.executeScript("time = 5700");
+    browser.tapCenter(target);
+    browser.waitForText("#outcome", "has just moved");
+    browser.driver.executeScript("time = 8000");
+    browser.tapCenter(target);
+    browser.waitForText("#outcome", "Redrive of row-2");
   }
 
   @Test
@@ -285,7 +366,13 @@ class ConsoleTest {
             "held", CALL.with("4712"), FAIL_UNTIL_FILE_EXISTS.with(cluster.getSignalFile("never")));
     long invocationId = cluster.waitUntilPaused("held").openInvocationId();
     openKey("held");
-    browser.waitForText("#open-invocation", "FAIL_UNTIL_FILE_EXISTS", "to remote", "4712");
+    browser.waitForText("#open-invocation", "FAIL_UNTIL_FILE_EXISTS", "to remote", "re: 4712");
+    openPage(cluster.nodes.getNode(1), "#failures");
+    browser.pressElement("//tr[.//code='held']//button[.='Skip']");
+    browser.driver.switchTo().alert().accept();
+    browser.pressElement("//*[@id='outcome']/a");
+    assertThat(browser.readLog()).singleElement().asString().contains("a status of 409");
+    browser.waitForText("#open-invocation", "4712");
 
     browser.clickElement("//button[.='Skip and abandon calls']");
     browser.driver.switchTo().alert().accept();
@@ -305,9 +392,16 @@ class ConsoleTest {
     browser.clickElement("//button[.='Stop']");
     browser.driver.switchTo().alert().accept();
     browser.waitForText("#open-calls", "unresolved");
-    openPage(cluster.nodes.getNode(2), "#failures");
+    openPage(cluster.nodes.getNode(2), "#failures?contains=another");
+    browser.waitForText("#open-calls", "Nothing matches.");
+    openPage(cluster.nodes.getNode(2), "#failures?contains=stopped");
     browser.clickElement("//tr[.//code='stopped']//button[.='Resolve']");
     browser.driver.findElement(By.name("response")).sendKeys("held");
+    browser.blockRequests("*/resolve");
+    browser.clickElement("//dialog//button[.='Resolve']");
+    browser.waitForText("dialog", "did not answer");
+    browser.blockRequests();
+    var _ = browser.readLog();
     browser.clickElement("//dialog//button[.='Resolve']");
 
     assertThat(ScriptedCluster.awaitReply(call)).containsExactly("held");

@@ -179,6 +179,14 @@ class SecuredClusterTest {
   }
 
   @Test
+  void statusNamesAMissingRole() {
+    try (DockslipClient producer = DockslipClient.connect(loadClient("producer"))) {
+      assertDenied(
+          () -> awaitResult(producer.getClusterAdmin().getStatus()), "requires the role consume");
+    }
+  }
+
+  @Test
   void unknownTokenIsRefusedAndNotShown() {
     String token = TokenTable.generateToken();
     ClientConfiguration client =

@@ -1,0 +1,43 @@
+package dev.dockslip.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.ResponseClassifier;
+import dev.dockslip.api.ServiceResponse;
+import dev.dockslip.engine.spi.AttemptResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ErrorTextTest {
+  @Test
+  void excessiveDelayNamesItsTimer() {
+    TestRuntime runtime =
+        TestRuntime.start(
+            () ->
+                Applications.createApplication(
+                    (context, _) ->
+                        context.timers().set("check-in", Duration.ofSeconds(Long.MAX_VALUE))));
+
+    runtime.submit(Applications.KEYS, "key", "ping");
+    runtime.advanceTime(Duration.ofMinutes(1));
+
+    assertThat(runtime.getKeyState(Applications.KEYS, "key").error())
+        .contains("timer 'check-in': delay");
+  }
+
+  @Test
+  void redirectNamesItsLocationWithoutCredentials() {
+    ServiceResponse response =
+        new ServiceResponse(
+            308,
+            List.of(Map.entry("location", "https://a:b@pay.invalid/v2/holds?key=c")),
+            new byte[0]);
+
+    assertThat(
+            AttemptResult.classifyHttpResponse(ResponseClassifier::classifyByStatus, response, 0))
+        .hasFieldOrPropertyWithValue(
+            "reason", "HTTP status 308 with Location https://pay.invalid/v2/holds");
+  }
+}
