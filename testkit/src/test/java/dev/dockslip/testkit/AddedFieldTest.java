@@ -349,7 +349,7 @@ class AddedFieldTest {
 
     submitHandler(
         context -> {
-          context.state(oldState).get().orElseThrow();
+          var _ = context.state(oldState).get().orElseThrow();
           context
               .state(oldState)
               .set(

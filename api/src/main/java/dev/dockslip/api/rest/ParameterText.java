@@ -63,8 +63,8 @@ public final class ParameterText {
         && matchesPath(request.path().split("/", -1), journaled.path().split("/", -1))
         && matchesParameters(request.query(), journaled.query())
         && matchesParameters(request.headers(), journaled.headers())
-        && (request.body() instanceof RestRequest.Form form
-                && journaled.body() instanceof RestRequest.Form journaledForm
+        && ((request.body() instanceof RestRequest.Form form
+                && journaled.body() instanceof RestRequest.Form journaledForm)
             ? matchesParameters(form.fields(), journaledForm.fields())
             : Objects.equals(request.body(), journaled.body()));
   }
