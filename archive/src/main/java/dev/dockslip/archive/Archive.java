@@ -174,7 +174,9 @@ public final class Archive {
   }
 
   public void writePlan(long timelineId, ByteWriter plan) throws IOException {
-    writeBody(getPlanName(timelineId), plan);
+    String name = getPlanName(timelineId);
+    store.putObject(
+        name, ObjectFormat.encode(name, ObjectFormat.PLAN_VERSION, plan, 0).toByteArray());
   }
 
   public void deletePlan(long timelineId) throws IOException {

@@ -27,10 +27,18 @@ public final class ErasureLedger {
     directory = streamDirectory + "erasures/";
   }
 
-  /** Stores the erasures that {@code entry} finishes, if any. */
+  /**
+   * Stores the erasures that {@code entry} finishes, if any. One that a restore repeats has an
+   * object without its key: the stream has that key's data, and no later restore must repeat it.
+   */
   public void writeErasures(Entry entry) throws IOException {
-    List<KeyId> keyIds = ErasureRequest.listErasedKeys(entry);
-    if (!keyIds.isEmpty()) {
+    List<ErasureRequest> requests = ErasureRequest.listDeleted(entry);
+    if (!requests.isEmpty()) {
+      List<KeyId> keyIds =
+          requests.stream()
+              .filter(request -> !request.isRestored())
+              .map(ErasureRequest::keyId)
+              .toList();
       long timeMillis = EntryChanges.findChangeTime(entry.payload(), /* isChild= */ false);
       var _ =
           archive.writeBody(

@@ -18,16 +18,23 @@ final class ObjectFormat {
   private static final int MAGIC = 0x44534152; // "DSAR"
   private static final int VERSION = 1;
 
+  /** Only plans have it. A release without it would restore other rows than its peers. */
+  static final int PLAN_VERSION = 2;
+
   private ObjectFormat() {}
 
   /** Returns a writer that holds the encoding, and has room for {@code extraBytes} after it. */
   static ByteWriter encode(String name, ByteWriter body, int extraBytes) {
+    return encode(name, VERSION, body, extraBytes);
+  }
+
+  static ByteWriter encode(String name, int version, ByteWriter body, int extraBytes) {
     byte[] encodedName = new ByteWriter().writeString(name).toByteArray();
     int length = encodedName.length + body.getSize();
     ByteWriter writer =
         new ByteWriter(PREFIX_BYTES + length + Integer.BYTES + extraBytes)
             .writeInt(MAGIC)
-            .writeByte(VERSION)
+            .writeByte(version)
             .writeInt(length)
             .writeRaw(encodedName)
             .writeRaw(body.getBuffer(), 0, body.getSize());
@@ -42,9 +49,10 @@ final class ObjectFormat {
       throw ArchiveException.forObject(name, "is not in the format of an archive");
     }
     int version = reader.readByte();
-    if (version != VERSION) {
+    if (version < VERSION || version > PLAN_VERSION) {
       throw ArchiveException.forObject(
-          name, "has format version %d; this release reads %d".formatted(version, VERSION));
+          name,
+          "has format version %d; this release reads up to %d".formatted(version, PLAN_VERSION));
     }
     int byteCount = PREFIX_BYTES + reader.readInt() + Integer.BYTES;
     if (byteCount <= PREFIX_BYTES + Integer.BYTES) {

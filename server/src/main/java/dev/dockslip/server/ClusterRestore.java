@@ -104,7 +104,7 @@ public final class ClusterRestore implements AutoCloseable {
 
   /** Returns the plan that {@link #createPlan} would store now. */
   public RestorePlan previewPlan(RestoreTarget target) throws IOException {
-    return createPlanner(target).createPlan(Instant.now(), new SecureRandom());
+    return addErasures(createPlanner(target).createPlan(Instant.now(), new SecureRandom()));
   }
 
   /**
@@ -119,7 +119,7 @@ public final class ClusterRestore implements AutoCloseable {
     }
     RestorePlanner planner = createPlanner(target);
     long startNanos = System.nanoTime();
-    RestorePlan plan = planner.createPlan(Instant.now(), new SecureRandom());
+    RestorePlan plan = addErasures(planner.createPlan(Instant.now(), new SecureRandom()));
     checkPlanFits(plan, configurations);
     planner.savePlan(plan, () -> waitForNextUpload(startNanos));
     return plan;
@@ -166,11 +166,11 @@ public final class ClusterRestore implements AutoCloseable {
 
   /** Returns the keys that the restored cluster erases again, as TYPE/KEY. */
   public List<String> listErasedKeys(RestorePlan plan) {
-    try {
+    try (ExecutorService readExecutor = Executors.newCachedThreadPool()) {
       Archive source = openSource(plan);
       Set<String> keys = new TreeSet<>();
       for (PartitionPlan partition : plan.partitions()) {
-        new LaterErasures(plan, partition, source)
+        new LaterErasures(plan, partition, source, readExecutor)
             .getKeys()
             .forEach(keyId -> keys.add(keyId.toString()));
       }
@@ -230,6 +230,14 @@ public final class ClusterRestore implements AutoCloseable {
               .formatted(configuration.nodeId(), configuration.placement().clusterId(), clusterId));
     }
     new RestoreMarker(configuration.dataDirectory()).checkRestorable();
+  }
+
+  private RestorePlan addErasures(RestorePlan plan) throws IOException {
+    try (ExecutorService readExecutor = Executors.newCachedThreadPool();
+        ExecutorService partitionExecutor =
+            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      return plan.addErasures(openSource(plan), partitionExecutor, readExecutor);
+    }
   }
 
   private RestorePlanner createPlanner(RestoreTarget target) throws IOException {

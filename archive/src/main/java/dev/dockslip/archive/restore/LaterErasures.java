@@ -1,178 +1,199 @@
 package dev.dockslip.archive.restore;
 
 import dev.dockslip.archive.Archive;
-import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.ErasureLedger;
-import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.restore.PlannedErasures.StreamBounds;
 import dev.dockslip.engine.input.ErasedInputs;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.raft.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** The keys that one partition has erased after the cut of a restore, in any later history. */
+/** The erasures of one partition, in any history, that the cut of a restore lacks. */
 public final class LaterErasures {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LaterErasures.class);
-
   /**
    * The part of a stream that follows the cut.
    *
-   * @param lastIndexesByKey for each erased key, the last entry that may have an erased input
+   * @param lastIndexesByKey for each erased key, the entry of its last erasure
    */
-  private record LostLog(ArchiveStream stream, long cutIndex, Map<KeyId, Long> lastIndexesByKey) {}
+  private record LostLog(StreamBounds bounds, long cutIndex, Map<KeyId, Long> lastIndexesByKey) {}
 
   private final RestorePlan plan;
   private final PartitionPlan partition;
+  private final List<StreamBounds> streams;
   private final Archive archive;
+  private final Executor readExecutor;
+  private final CutErasures cutErasures;
+
+  /** The logs of the partition, and of its ancestors in later timelines, which may lack a split. */
+  private final Map<StreamBounds, LostLog> ownLogs = new HashMap<>();
+
   private final Set<KeyId> keyIds = new LinkedHashSet<>();
 
   /** Reads the partition's ledgers from {@code archive}, which has the source of {@code plan}. */
-  public LaterErasures(RestorePlan plan, PartitionPlan partition, Archive archive)
+  public LaterErasures(
+      RestorePlan plan, PartitionPlan partition, Archive archive, Executor readExecutor)
+      throws IOException {
+    this(plan, partition, plan.requireErasures().streams(), archive, readExecutor);
+  }
+
+  LaterErasures(
+      RestorePlan plan,
+      PartitionPlan partition,
+      List<StreamBounds> streams,
+      Archive archive,
+      Executor readExecutor)
       throws IOException {
     this.plan = plan;
     this.partition = partition;
+    this.streams = streams;
     this.archive = archive;
-    listLostLogs(/* includesChildren= */ false)
-        .forEach(log -> keyIds.addAll(log.lastIndexesByKey().keySet()));
+    this.readExecutor = readExecutor;
+    cutErasures = new CutErasures(plan, archive, readExecutor);
+    for (StreamBounds bounds : streams) {
+      PartitionPlan recorder = findRecorder(bounds);
+      if (recorder != null) {
+        LostLog log = readLedger(bounds, recorder);
+        ownLogs.put(bounds, log);
+        keyIds.addAll(log.lastIndexesByKey().keySet());
+      }
+    }
   }
 
   public Set<KeyId> getKeys() {
     return Collections.unmodifiableSet(keyIds);
   }
 
-  /** Passes the row key of each of those keys' {@link ErasedInputs} to {@code consumer}. */
-  void readInputs(Executor readExecutor, Consumer<byte[]> consumer) throws IOException {
-    if (keyIds.isEmpty()) {
-      return;
-    }
-    for (LostLog log : listLostLogs(/* includesChildren= */ true)) {
-      log.lastIndexesByKey().keySet().retainAll(keyIds);
-      if (!log.lastIndexesByKey().isEmpty()) {
-        readLog(log, readExecutor, consumer);
-      }
-    }
-  }
-
   /**
-   * Lists the newest first, since an erasure also covers the whole of each earlier stream.
-   *
-   * @param includesChildren whether to add the partitions that the cut lacks. A split may have
-   *     moved a key there
+   * Passes the row key of each of those keys' {@link ErasedInputs} to {@code consumer}, and returns
+   * a checksum of the keys and inputs.
    */
-  private List<LostLog> listLostLogs(boolean includesChildren) throws IOException {
+  int readInputs(Consumer<byte[]> consumer) throws IOException {
+    CRC32C checksum = new CRC32C();
+    keyIds.forEach(keyId -> checksum.update(keyId.getRowKey()));
+    Consumer<byte[]> rowKeyConsumer = consumer.andThen(checksum::update);
+    List<LostLog> logs = keyIds.isEmpty() ? List.of() : listLostLogs();
+    for (LostLog log : logs) {
+      Map<KeyId, Long> lastIndexesByKey = new HashMap<>(log.lastIndexesByKey());
+      // An erasure also covers the whole of each earlier stream.
+      logs.stream()
+          .filter(other -> isLater(other.bounds(), log.bounds()))
+          .flatMap(other -> other.lastIndexesByKey().keySet().stream())
+          .forEach(keyId -> lastIndexesByKey.put(keyId, Long.MAX_VALUE));
+      lastIndexesByKey.keySet().retainAll(keyIds);
+      if (!lastIndexesByKey.isEmpty()) {
+        readLog(new LostLog(log.bounds(), log.cutIndex(), lastIndexesByKey), rowKeyConsumer);
+      }
+    }
+    return (int) checksum.getValue();
+  }
+
+  private static boolean isLater(StreamBounds first, StreamBounds second) {
+    return first.timelineId() > second.timelineId()
+        || (first.timelineId() == second.timelineId()
+            && first.partition() == second.partition()
+            && first.recoveryId() > second.recoveryId());
+  }
+
+  /** Includes the partitions that the cut lacks, because a split may have moved a key there. */
+  private List<LostLog> listLostLogs() throws IOException {
     List<LostLog> logs = new ArrayList<>();
-    for (long timelineId : archive.listTimelineIds().stream().sorted().toList().reversed()) {
-      // A node that restores late must not read what the others have uploaded since.
-      if (timelineId < plan.source().id() || timelineId == plan.timelineId()) {
-        continue;
-      }
-      SortedSet<Integer> partitionIds = new TreeSet<>();
-      if (includesChildren) {
-        partitionIds.addAll(archive.listPartitionIds(timelineId));
-        plan.partitions().forEach(restored -> partitionIds.remove(restored.partition()));
-      }
-      partitionIds.add(partition.partition());
-      if (timelineId > plan.source().id()) {
-        addAncestors(partition.partition(), partitionIds);
-      }
-      Set<KeyId> laterKeyIds = new HashSet<>();
-      logs.forEach(log -> laterKeyIds.addAll(log.lastIndexesByKey().keySet()));
-      for (int partitionId : partitionIds) {
-        logs.addAll(listLostLogs(timelineId, partitionId, new HashSet<>(laterKeyIds)));
+    for (StreamBounds bounds : streams) {
+      LostLog ownLog = ownLogs.get(bounds);
+      if (ownLog != null) {
+        logs.add(ownLog);
+      } else if (plan.partitions().stream()
+          .noneMatch(restored -> restored.partition() == bounds.partition())) {
+        logs.add(createLog(bounds, /* cutIndex= */ 0, readKeys(bounds, /* cutIndex= */ 0)));
       }
     }
     return logs;
   }
 
-  /** A later timeline may lack the split that has created {@code childId}. */
-  private void addAncestors(int childId, Set<Integer> partitionIds) {
-    for (PartitionPlan parent : plan.partitions()) {
-      if (parent.point().summary().getChildren().containsKey(childId)) {
-        partitionIds.add(parent.partition());
-        addAncestors(parent.partition(), partitionIds);
-      }
+  /** Returns the partition of {@code bounds} if its erasures count for this one, or else null. */
+  private @Nullable PartitionPlan findRecorder(StreamBounds bounds) {
+    if (bounds.timelineId() == plan.source().id()) {
+      return bounds.partition() == partition.partition()
+              && bounds.recoveryId() >= partition.recoveryId()
+          ? partition
+          : null;
     }
+    PartitionPlan recorder = partition;
+    while (recorder != null && recorder.partition() != bounds.partition()) {
+      recorder = findParent(recorder);
+    }
+    return recorder;
   }
 
-  private List<LostLog> listLostLogs(long timelineId, int partitionId, Set<KeyId> laterKeyIds)
+  private @Nullable PartitionPlan findParent(PartitionPlan child) {
+    return plan.partitions().stream()
+        .filter(parent -> parent.point().summary().getChildren().containsKey(child.partition()))
+        .findAny()
+        .orElse(null);
+  }
+
+  private LostLog readLedger(StreamBounds bounds, PartitionPlan recorder) throws IOException {
+    boolean hasCut =
+        bounds.timelineId() == plan.source().id() && bounds.recoveryId() == partition.recoveryId();
+    long cutIndex = hasCut ? partition.point().entry().index() : 0;
+    Map<ErasureLedger.Item, List<KeyId>> keysByItem = readKeys(bounds, cutIndex);
+    boolean isImporting =
+        findParent(partition) != null
+            && !partition.point().summary().getImportProgress().isActive();
+    if (!hasCut || isImporting) {
+      cutErasures.removeKnownErasures(bounds.openStream(archive), keysByItem, recorder, partition);
+    }
+    return createLog(bounds, cutIndex, keysByItem);
+  }
+
+  private Map<ErasureLedger.Item, List<KeyId>> readKeys(StreamBounds bounds, long cutIndex)
       throws IOException {
-    List<LostLog> logs = new ArrayList<>();
-    List<ArchiveStream> streams = new ArrayList<>(archive.listStreams(timelineId, partitionId));
-    streams.sort(Comparator.comparingInt(ArchiveStream::getRecoveryId).reversed());
-    boolean hasCut = timelineId == plan.source().id() && partitionId == partition.partition();
-    for (ArchiveStream stream : streams) {
-      int order = hasCut ? Integer.compare(stream.getRecoveryId(), partition.recoveryId()) : 1;
-      if (order < 0) {
-        break;
-      }
-      long cutIndex = order == 0 ? partition.point().entry().index() : 0;
-      Map<KeyId, Long> lastIndexesByKey = new HashMap<>();
-      laterKeyIds.forEach(keyId -> lastIndexesByKey.put(keyId, Long.MAX_VALUE));
-      for (ErasureLedger.Item item : stream.getErasures().listItems()) {
-        if (item.index() > cutIndex) {
-          for (KeyId keyId : stream.getErasures().readKeys(item)) {
-            lastIndexesByKey.merge(keyId, item.index(), Math::max);
-            laterKeyIds.add(keyId);
+    ArchiveStream stream = bounds.openStream(archive);
+    return cutErasures.readKeys(
+        stream,
+        bounds.lastItemIndex() <= cutIndex
+            ? List.of()
+            : stream.getErasures().listItems().stream()
+                .filter(item -> item.index() > cutIndex && item.index() <= bounds.lastItemIndex())
+                .toList());
+  }
+
+  private static LostLog createLog(
+      StreamBounds bounds, long cutIndex, Map<ErasureLedger.Item, List<KeyId>> keysByItem) {
+    Map<KeyId, Long> lastIndexesByKey = new LinkedHashMap<>();
+    keysByItem.forEach(
+        (item, keys) -> keys.forEach(keyId -> lastIndexesByKey.put(keyId, item.index())));
+    return new LostLog(bounds, cutIndex, lastIndexesByKey);
+  }
+
+  private void readLog(LostLog log, Consumer<byte[]> consumer) throws IOException {
+    long lastIndex =
+        Math.min(log.bounds().lastEntryIndex(), Collections.max(log.lastIndexesByKey().values()));
+    LostLogReader.readEntries(
+        log.bounds().openStream(archive),
+        range -> range.lastIndex() > log.cutIndex() && range.previousIndex() < lastIndex,
+        readExecutor,
+        entry -> {
+          if (entry.type() == Entry.Type.COMMAND
+              && entry.index() > log.cutIndex()
+              && entry.index() <= lastIndex) {
+            ErasedInputs.listRowKeys(
+                    entry.payload(),
+                    keyId -> entry.index() <= log.lastIndexesByKey().getOrDefault(keyId, 0L))
+                .forEach(consumer);
           }
-        }
-      }
-      logs.add(new LostLog(stream, cutIndex, lastIndexesByKey));
-    }
-    return logs;
-  }
-
-  private static void readLog(LostLog log, Executor readExecutor, Consumer<byte[]> consumer)
-      throws IOException {
-    long lastIndex = Collections.max(log.lastIndexesByKey().values());
-    List<SegmentRange> ranges =
-        log.stream().listAllSegments().stream()
-            .filter(range -> !range.isEmpty())
-            .filter(
-                range -> range.lastIndex() > log.cutIndex() && range.previousIndex() < lastIndex)
-            .toList();
-    ReadAhead<List<Entry>> segments =
-        new ReadAhead<>(
-            ranges.size(), number -> readEntries(log.stream(), ranges.get(number)), readExecutor);
-    while (segments.hasNext()) {
-      findInputs(log, segments.readNext(), consumer);
-    }
-  }
-
-  /** A damaged segment can be the reason for the earlier cut, so it must not stop the restore. */
-  private static List<Entry> readEntries(ArchiveStream stream, SegmentRange range)
-      throws IOException {
-    try {
-      return stream.readSegment(range).entries();
-    } catch (ArchiveException damage) {
-      LOGGER.warn(
-          "Resent inputs of this segment can create erased keys again: {}", damage.getMessage());
-      return List.of();
-    }
-  }
-
-  private static void findInputs(LostLog log, List<Entry> entries, Consumer<byte[]> consumer) {
-    for (Entry entry : entries) {
-      if (entry.type() == Entry.Type.COMMAND && entry.index() > log.cutIndex()) {
-        ErasedInputs.listRowKeys(
-                entry.payload(),
-                keyId -> entry.index() <= log.lastIndexesByKey().getOrDefault(keyId, 0L))
-            .forEach(consumer);
-      }
-    }
+        });
   }
 }

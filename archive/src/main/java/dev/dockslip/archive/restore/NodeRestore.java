@@ -35,6 +35,7 @@ public final class NodeRestore {
     this.plan = plan;
     this.source = source;
     this.nodeId = nodeId;
+    var _ = plan.requireErasures();
     placement = plan.createPlacement(configured);
     String timeline = Timeline.formatId(plan.timelineId());
     long lastTimelineId = destination.findLastUsedTimelineId();
@@ -65,7 +66,7 @@ public final class NodeRestore {
     Map<Integer, CompletableFuture<Checkpoint>> results = new TreeMap<>();
     for (PartitionPlan partition : listLocalPartitions()) {
       PartitionRestore restore =
-          new PartitionRestore(plan, partition, source, readExecutor, maxDirtyBytes);
+          new PartitionRestore(plan, partition, placement, source, readExecutor, maxDirtyBytes);
       results.put(
           partition.partition(),
           ReadAhead.startTask(() -> restore.restoreRows(stateStore), partitionExecutor));

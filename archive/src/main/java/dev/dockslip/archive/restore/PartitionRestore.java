@@ -1,12 +1,15 @@
 package dev.dockslip.archive.restore;
 
 import dev.dockslip.archive.Archive;
-import dev.dockslip.engine.admin.ErasureRequest;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.Timeline;
+import dev.dockslip.engine.admin.RestoredErasures;
 import dev.dockslip.engine.archive.PartitionSummary;
 import dev.dockslip.engine.journal.DecodedEntry;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.state.Checkpoint;
@@ -22,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class PartitionRestore {
   private final RestorePlan plan;
   private final PartitionPlan partition;
+  private final Placement placement;
   private final PartitionReader reader;
   private final long maxDirtyBytes;
   private final Archive source;
@@ -30,11 +34,13 @@ final class PartitionRestore {
   PartitionRestore(
       RestorePlan plan,
       PartitionPlan partition,
+      Placement placement,
       Archive source,
       Executor readExecutor,
       long maxDirtyBytes) {
     this.plan = plan;
     this.partition = partition;
+    this.placement = placement;
     this.maxDirtyBytes = maxDirtyBytes;
     this.source = source;
     this.readExecutor = readExecutor;
@@ -47,18 +53,7 @@ final class PartitionRestore {
       RowCache rows = new RowCache(store, 2 * maxDirtyBytes, KeyId::isMainRowKey);
       Checkpoint applied = applyLog(store, rows);
       reader.checkSummary(PartitionSummary.loadFrom(rows));
-      LaterErasures erasures = new LaterErasures(plan, partition, source);
-      erasures.readInputs(
-          readExecutor,
-          rowKey -> {
-            rows.put(rowKey, RowWriter.EMPTY_VALUE);
-            writeCheckpointIfFull(applied, store, rows);
-          });
-      for (KeyId keyId : erasures.getKeys()) {
-        rows.put(
-            new ErasureRequest(keyId, ErasureRequest.RESTORED_COMMAND_ID).createRowKey(),
-            RowWriter.EMPTY_VALUE);
-      }
+      repeatErasures(rows, () -> writeCheckpointIfFull(applied, store, rows));
       PartitionHeader.recordRestore(
           rows, plan.getRecoveryId(), partition.completeTimeMillis(), plan.isComplete());
       Checkpoint checkpoint =
@@ -67,6 +62,23 @@ final class PartitionRestore {
       store.writeCheckpoint(checkpoint, rows.freezeChanges());
       return checkpoint;
     }
+  }
+
+  private void repeatErasures(RowCache rows, Runnable stepListener) throws IOException {
+    LaterErasures erasures = new LaterErasures(plan, partition, source, readExecutor);
+    int checksum =
+        erasures.readInputs(
+            rowKey -> {
+              rows.put(rowKey, RowWriter.EMPTY_VALUE);
+              stepListener.run();
+            });
+    if (checksum != plan.requireErasures().checksums().get(plan.partitions().indexOf(partition))) {
+      throw new ArchiveException(
+          "the erasures of partition %d differ from those of plan %s, because objects of %s have changed or expired since; empty all data directories, and run 'restore' without --plan"
+              .formatted(partition.partition(), Timeline.formatId(plan.timelineId()), source));
+    }
+    RestoredErasures.applyToRows(
+        rows, partition.partition(), placement, erasures.getKeys(), stepListener);
   }
 
   private PartitionStore installCheckpoint(StateStore stateStore) throws IOException {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cut at which a new timeline starts. It is chosen once and stored, so that all nodes restore
@@ -22,13 +23,24 @@ import java.util.concurrent.Executor;
  *
  * @param sourceLocation the archive that holds {@code source}, or empty for that of the plan
  * @param isComplete whether the cut has every call that waited for the archive before it was sent
+ * @param erasures null until {@link #addErasures}, and in a stored plan of object format 1
  */
 public record RestorePlan(
     long timelineId,
     String sourceLocation,
     Timeline source,
     boolean isComplete,
-    List<PartitionPlan> partitions) {
+    List<PartitionPlan> partitions,
+    @Nullable PlannedErasures erasures) {
+  RestorePlan(
+      long timelineId,
+      String sourceLocation,
+      Timeline source,
+      boolean isComplete,
+      List<PartitionPlan> partitions) {
+    this(timelineId, sourceLocation, source, isComplete, partitions, /* erasures= */ null);
+  }
+
   /** Reads the plan of {@code timelineId}, and verifies its cut. */
   public static RestorePlan load(Archive archive, long timelineId) throws IOException {
     ByteReader reader = archive.readPlan(timelineId);
@@ -38,9 +50,34 @@ public record RestorePlan(
             reader.readString(),
             Timeline.readFrom(reader),
             reader.readBoolean(),
-            reader.readList(PartitionPlan::readFrom));
+            reader.readList(PartitionPlan::readFrom),
+            reader.hasRemaining() ? PlannedErasures.readFrom(reader) : null);
     plan.verifyCut();
     return plan;
+  }
+
+  /**
+   * Returns this plan with the erasures that its cut lacks, which it needs before it is stored. See
+   * {@link #verifyObjects} for the executors.
+   */
+  public RestorePlan addErasures(Archive archive, Executor partitionExecutor, Executor readExecutor)
+      throws IOException {
+    return new RestorePlan(
+        timelineId,
+        sourceLocation,
+        source,
+        isComplete,
+        partitions,
+        PlannedErasures.findErasures(this, archive, partitionExecutor, readExecutor));
+  }
+
+  PlannedErasures requireErasures() throws ArchiveException {
+    if (erasures == null) {
+      throw new ArchiveException(
+          "plan %s is of an earlier release, whose nodes restore other rows; empty all data directories, and run 'restore' without --plan"
+              .formatted(Timeline.formatId(timelineId)));
+    }
+    return erasures;
   }
 
   public int getRecoveryId() {
@@ -124,10 +161,12 @@ public record RestorePlan(
   void save(Archive archive) throws IOException {
     archive.writePlan(
         timelineId,
-        source
-            .writeTo(new ByteWriter().writeString(sourceLocation))
-            .writeBoolean(isComplete)
-            .writeList(partitions, PartitionPlan::writeTo));
+        requireErasures()
+            .writeTo(
+                source
+                    .writeTo(new ByteWriter().writeString(sourceLocation))
+                    .writeBoolean(isComplete)
+                    .writeList(partitions, PartitionPlan::writeTo)));
   }
 
   void verifyCut() throws ArchiveException {

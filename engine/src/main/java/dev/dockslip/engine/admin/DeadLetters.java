@@ -8,7 +8,6 @@ import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
-import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.output.EmitStream;
 import dev.dockslip.engine.output.Streams;
@@ -90,14 +89,6 @@ public final class DeadLetters {
     return context.ownsKey(id.key())
         && context.journal().get(createKey(new KeyId(id.keyType(), id.key()), id.invocationId()))
             == null;
-  }
-
-  /** Deletes a page of the key's letters, and returns whether none is left. */
-  boolean deleteLetters(KeyId keyId, PurgePage page) {
-    PurgePage.Slice slice =
-        page.readRows(Table.DEAD_LETTER.startKey(keyId).toByteArray(), RowWriter.EMPTY_VALUE);
-    slice.rows().forEach(row -> deleteLetter(row.key()));
-    return slice.nextPosition() == null;
   }
 
   private void deleteLetter(byte[] rowKey) {

@@ -1,39 +1,41 @@
 package dev.dockslip.engine.admin;
 
 import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.input.ErasedInputs;
 import dev.dockslip.engine.input.IdempotencyTable;
-import dev.dockslip.engine.input.InputResultRows;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
-import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
-import dev.dockslip.engine.output.EmitStream;
+import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.protocol.Limits;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes every row that has a key's name or data, one key and one page at a time. The key is
- * paused meanwhile. Only the request is stored, so each leader starts with the first phase, and a
- * restore can request an erasure by writing a row. See journal/erasure.md.
+ * Runs operators' erasures in a leader that serves. A key is paused from its request on. Once its
+ * calls have ended, it joins the next {@link ErasurePass}. Only the request is stored, so each
+ * leader starts again. See journal/erasure.md.
  */
 public final class KeyErasures {
   private static final long CALL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -43,16 +45,6 @@ public final class KeyErasures {
    */
   private static final int DEADLINE_PER_ENTRY_DELAY = 16;
 
-  /** In order. A call's result needs its key, and a deleted input leaves an outcome. */
-  private enum Phase {
-    CALLS,
-    INPUTS,
-    DEAD_LETTERS,
-    IDEMPOTENCY_KEYS,
-    INPUT_RESULTS,
-    EMITS
-  }
-
   private final LeaderContext context;
   private final Journal journal;
   private final KeyStore keys;
@@ -61,19 +53,28 @@ public final class KeyErasures {
   private final KeyTypePurge keyPurge;
   private final DeadLetters deadLetters;
   private final IdempotencyTable idempotencyKeys;
-  private final SequencedSet<ErasureRequest> requests = new LinkedHashSet<>();
+  private final ErasedInputs erasedInputs;
+
+  /** The unfinished requests, whose keys are paused. */
+  private final Set<ErasureRequest> requests = new HashSet<>();
+
   private final Map<KeyId, Integer> requestCountsByKey = new HashMap<>();
 
-  /** The progress of the first request, or null before its first step. */
-  private @Nullable Phase phase;
+  /** Those that have committed, like their keys' last calls and emits, and await a pass. */
+  private final Queue<ErasureRequest> waitingRequests = new ArrayDeque<>();
 
-  private byte[] position = RowWriter.EMPTY_VALUE;
-  private boolean isWaitingForCommit;
+  /** Those of {@link #pass}, which remain after it until they are finished. */
+  private final Queue<ErasureRequest> passRequests = new ArrayDeque<>();
+
+  /** The stored requests that {@link RestoredErasures} has applied. Their keys are not paused. */
+  private final SequencedSet<ErasureRequest> appliedRequests;
+
+  private @Nullable ErasurePass pass;
   private boolean needsLaterEntry;
   private long laterEntryNanos;
   private long nextStepNanos;
 
-  /** Pauses the keys of the stored requests, before any of them can run or be read. */
+  /** Resumes the stored requests. The entry of each one has also paused its key. */
   public KeyErasures(
       LeaderContext context,
       KeyStore keys,
@@ -81,7 +82,8 @@ public final class KeyErasures {
       Calls calls,
       KeyTypePurge keyPurge,
       DeadLetters deadLetters,
-      IdempotencyTable idempotencyKeys) {
+      IdempotencyTable idempotencyKeys,
+      ErasedInputs erasedInputs) {
     this.context = context;
     journal = context.journal();
     this.keys = keys;
@@ -90,11 +92,12 @@ public final class KeyErasures {
     this.keyPurge = keyPurge;
     this.deadLetters = deadLetters;
     this.idempotencyKeys = idempotencyKeys;
+    this.erasedInputs = erasedInputs;
     nextStepNanos = context.clock().getNanoTime();
-    List<ErasureRequest> stored = new ArrayList<>();
-    byte[] prefix = Table.ERASURE.getPrefix();
-    journal.scan(prefix, prefix, (rowKey, _) -> stored.add(ErasureRequest.decodeRowKey(rowKey)));
-    stored.forEach(this::addRequest);
+    appliedRequests =
+        new LinkedHashSet<>(ErasureRequest.listStored(journal, /* isApplied= */ true));
+    waitingRequests.addAll(ErasureRequest.listStored(journal, /* isApplied= */ false));
+    waitingRequests.forEach(this::addRequest);
   }
 
   public Response.Erasure eraseKey(Request.EraseKey command) {
@@ -107,8 +110,7 @@ public final class KeyErasures {
         new ErasureRequest(
             new KeyId(command.keyType(), command.key()),
             KeyCommands.checkCommandId(command.commandId()));
-    if (!requests.contains(request)
-        && !idempotencyKeys.hasErasure(request.keyId(), request.commandId())) {
+    if (!isStored(request) && !idempotencyKeys.hasErasure(request.keyId(), request.commandId())) {
       if (context.settings().erasureDeadline() == null) {
         throw new RequestException(
             ErrorCode.CONFLICT,
@@ -116,8 +118,10 @@ public final class KeyErasures {
       }
       journal.put(request.createRowKey(), RowWriter.EMPTY_VALUE);
       addRequest(request);
+      pauseKey(request.keyId());
+      journal.afterCommit(() -> waitingRequests.add(request));
     }
-    return new Response.Erasure(/* isDone= */ !requests.contains(request));
+    return new Response.Erasure(/* isDone= */ !isStored(request));
   }
 
   /** Makes reads and commands wait, since they could show the key's inputs or resume it. */
@@ -129,40 +133,53 @@ public final class KeyErasures {
 
   public boolean hasWork() {
     long nowNanos = context.clock().getNanoTime();
-    return requests.isEmpty()
-        ? needsLaterEntry && nowNanos - laterEntryNanos >= 0
-        : !isWaitingForCommit && nowNanos - nextStepNanos >= 0;
+    return !appliedRequests.isEmpty()
+        || !passRequests.isEmpty()
+        || (waitingRequests.isEmpty()
+            ? needsLaterEntry && nowNanos - laterEntryNanos >= 0
+            : nowNanos - nextStepNanos >= 0);
   }
 
   /** Requires {@link #hasWork}. */
   public void runStep() {
-    if (requests.isEmpty()) {
+    PurgePage page = new PurgePage(context);
+    if (!appliedRequests.isEmpty()) {
+      for (; !appliedRequests.isEmpty() && !page.isFull(); page.countRow(0)) {
+        deleteRequest(appliedRequests.removeFirst());
+      }
+    } else if (pass != null) {
+      pass = pass.runStep(page) ? null : pass;
+    } else if (!passRequests.isEmpty()) {
+      for (; !passRequests.isEmpty() && !page.isFull(); page.countRow(0)) {
+        finishRequest(passRequests.remove());
+      }
+      deadLetters.releaseEmits();
+    } else if (!waitingRequests.isEmpty()) {
+      startPass(page);
+    } else {
       // The archive always keeps the segment of a partition's last entry, which names the key.
       needsLaterEntry = false;
       journal.markHeaderDirty();
-      return;
     }
-    ErasureRequest request = requests.getFirst();
-    if (phase == null) {
-      // The key's last calls and emits may be in the open entry.
-      isWaitingForCommit = true;
-      journal.afterCommit(() -> isWaitingForCommit = false);
-      phase = context.ownsKey(request.keyId().getKey()) ? Phase.CALLS : Phase.EMITS;
-    } else if (runPhase(phase, request.keyId(), new PurgePage(context))) {
-      if (phase == Phase.EMITS) {
-        finishRequest(request);
-      } else {
-        phase = Phase.values()[phase.ordinal() + 1];
-      }
-    }
+  }
+
+  private boolean isStored(ErasureRequest request) {
+    return requests.contains(request) || appliedRequests.contains(request);
+  }
+
+  private boolean ownsKey(KeyId keyId) {
+    return context.ownsKey(keyId.getKey());
   }
 
   private void addRequest(ErasureRequest request) {
     requests.add(request);
     requestCountsByKey.merge(request.keyId(), 1, Integer::sum);
-    if (context.ownsKey(request.keyId().getKey())) {
-      runQueue.cancelRun(request.keyId());
-      KeyRow row = keys.load(request.keyId());
+  }
+
+  private void pauseKey(KeyId keyId) {
+    if (ownsKey(keyId)) {
+      runQueue.cancelRun(keyId);
+      KeyRow row = keys.load(keyId);
       row.isPausedUntilCommand = true;
       row.isPausedByOperator = true;
       row.error = "the key is being erased";
@@ -172,66 +189,61 @@ public final class KeyErasures {
     }
   }
 
-  /** Returns whether {@code current} is complete. */
-  private boolean runPhase(Phase current, KeyId keyId, PurgePage page) {
-    return switch (current) {
-      case CALLS -> stopCalls(keyId);
-      case INPUTS -> {
-        KeyRow row = keys.load(keyId);
-        boolean isComplete = keyPurge.deleteInputs(row, page);
-        keys.save(row);
-        yield isComplete;
-      }
-      case DEAD_LETTERS -> deadLetters.deleteLetters(keyId, page);
-      case IDEMPOTENCY_KEYS -> idempotencyKeys.eraseRows(keyId, context.limits().pageRowCount());
-      case INPUT_RESULTS ->
-          rewriteRows(
-              Table.INPUT_RESULT, page, row -> InputResultRows.eraseDetail(row.value(), keyId));
-      case EMITS ->
-          rewriteRows(
-              Table.STREAM_BLOCK,
-              page,
-              row ->
-                  Streams.isOutbox(Table.readFields(row.key()).readString())
-                      ? null
-                      : EmitStream.eraseEmits(
-                          row.value(),
-                          emit ->
-                              emit.key().equals(keyId.getKey())
-                                  && emit.keyType().equals(keyId.getKeyType())));
-    };
+  /** Takes the next waiting requests. One whose key has a call in flight delays no other. */
+  private void startPass(PurgePage page) {
+    boolean awaitsParent = hasMessagesInParent();
+    for (int count = waitingRequests.size(); count > 0 && !page.isFull(); count--) {
+      ErasureRequest request = waitingRequests.remove();
+      boolean isReady = !ownsKey(request.keyId()) || (stopCalls(request.keyId()) && !awaitsParent);
+      (isReady ? passRequests : waitingRequests).add(request);
+      page.countRow(0);
+    }
+    if (passRequests.isEmpty()) {
+      nextStepNanos = context.clock().getNanoTime() + CALL_POLL_NANOS;
+      return;
+    }
+    pass =
+        new ErasurePass(
+            journal,
+            context.partition(),
+            passRequests.stream().map(ErasureRequest::keyId).toList(),
+            this::ownsKey,
+            erasedInputs,
+            idempotencyKeys.getErasedRows(),
+            this::deleteInputs);
   }
 
+  /** Returns whether a message that a key has sent to itself before a split may still arrive. */
+  private boolean hasMessagesInParent() {
+    Placement placement = context.placement();
+    int foundingId = placement.getFoundingAncestor(placement.getGroup(context.partition())).id();
+    return context.host().isStreamHeld(Streams.getHoldName(foundingId), Outbox.SUBSCRIBER);
+  }
+
+  /** Returns whether the key has no queued call. */
   private boolean stopCalls(KeyId keyId) {
     List<byte[]> rowKeys = calls.queries().listQueuedCalls(keyId);
     for (Iterator<byte[]> iterator = rowKeys.iterator();
         iterator.hasNext() && !journal.isEntryFull(); ) {
       calls.timeouts().stopAttempts(iterator.next());
     }
-    if (!rowKeys.isEmpty()) {
-      nextStepNanos = context.clock().getNanoTime() + CALL_POLL_NANOS;
-    }
     return rowKeys.isEmpty();
   }
 
-  /** Visits a page of {@code table}, and returns whether it was the last. */
-  private boolean rewriteRows(
-      Table table, PurgePage page, Function<PurgePage.Row, byte @Nullable []> replacer) {
-    byte[] nextPosition = page.rewriteRows(table.getPrefix(), position, replacer);
-    position = nextPosition == null ? RowWriter.EMPTY_VALUE : nextPosition;
-    return nextPosition == null;
+  private boolean deleteInputs(KeyId keyId, PurgePage page) {
+    KeyRow row = keys.load(keyId);
+    boolean isComplete = keyPurge.deleteInputs(row, page);
+    keys.save(row);
+    return isComplete;
   }
 
   private void finishRequest(ErasureRequest request) {
     KeyId keyId = request.keyId();
-    phase = null;
     requests.remove(request);
     requestCountsByKey.computeIfPresent(keyId, (_, count) -> count == 1 ? null : count - 1);
     journal.getBacklogSamples().eraseOwner(keyId);
-    deadLetters.releaseEmits();
-    journal.delete(request.createRowKey());
-    idempotencyKeys.putErasure(keyId, request.commandId());
-    if (context.ownsKey(keyId.getKey()) && !requestCountsByKey.containsKey(keyId)) {
+    deleteRequest(request);
+    if (ownsKey(keyId) && !requestCountsByKey.containsKey(keyId)) {
       // Inputs that have arrived since their phase create the key again.
       KeyRow row = keys.load(keyId);
       row.isPausedUntilCommand = false;
@@ -240,6 +252,12 @@ public final class KeyErasures {
       runQueue.cancelBackoff(keyId);
       keys.save(row);
     }
+  }
+
+  /** The archive records the erasure from this deletion. */
+  private void deleteRequest(ErasureRequest request) {
+    journal.delete(request.createRowKey());
+    idempotencyKeys.getErasedRows().putErasure(request.keyId(), request.commandId());
     Duration deadline = context.settings().erasureDeadline();
     needsLaterEntry = deadline != null;
     if (deadline != null) {

@@ -13,6 +13,7 @@ import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,12 @@ public final class PurgePage {
   private boolean isWaiting;
 
   public PurgePage(LeaderContext context) {
-    journal = context.journal();
-    maxRowCount = context.limits().pageRowCount();
+    this(context.journal(), context.limits().pageRowCount());
+  }
+
+  PurgePage(Journal journal, int maxRowCount) {
+    this.journal = journal;
+    this.maxRowCount = maxRowCount;
   }
 
   boolean isFull() {
@@ -63,6 +68,15 @@ public final class PurgePage {
           return rows.add(new Row(key, value));
         });
     return new Slice(rows, nextPositions.isEmpty() ? null : nextPositions.getFirst());
+  }
+
+  /**
+   * Has {@code deleter} delete the first rows with {@code prefix}. Returns whether none is left.
+   */
+  public boolean deleteRows(byte[] prefix, Consumer<Row> deleter) {
+    Slice slice = readRows(prefix, RowWriter.EMPTY_VALUE);
+    slice.rows().forEach(deleter);
+    return slice.nextPosition() == null;
   }
 
   /**

@@ -66,10 +66,21 @@ public final class CallTable {
   }
 
   StoredCall remove(byte[] rowKey) {
+    StoredCall call = removeIndexedRow(journal, timeouts, rowKey);
+    attemptRows.removeCall(getSequence(rowKey), call);
+    return call;
+  }
+
+  /** Deletes a call without a result, in a partition that does not serve. */
+  public static void deleteCall(Journal journal, byte[] rowKey) {
+    var _ = removeIndexedRow(journal, new TimeIndex(journal, Table.CALL_TIMEOUT), rowKey);
+    journal.delete(createMarkerKey(rowKey));
+  }
+
+  private static StoredCall removeIndexedRow(Journal journal, TimeIndex timeouts, byte[] rowKey) {
     StoredCall call = StoredCall.readFrom(new ByteReader(journal.removeBacklog(rowKey)));
     timeouts.remove(call.getTimeoutTime(), rowKey);
     journal.delete(createIndexKey(call.keyId(), call.request().callId()));
-    attemptRows.removeCall(getSequence(rowKey), call);
     return call;
   }
 

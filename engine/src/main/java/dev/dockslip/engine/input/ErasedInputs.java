@@ -8,8 +8,10 @@ import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -22,33 +24,59 @@ import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
- * The inputs that an erased key had consumed after the cut of a restore. The restore has lost their
- * deduplication, so a resend would create the key again. Each is identified by its key, sender,
- * position and content, so no other input is dropped. See journal/erasure.md.
+ * The inputs that must not create an erased key again: those that it had consumed after the cut of
+ * a restore, which has lost their deduplication, and the messages to it that its own partition had
+ * not delivered yet. Each is identified by its key, sender, position and content, so no other input
+ * is dropped. See journal/erasure.md.
  */
 public final class ErasedInputs {
   private static final byte[] ERROR = "the input was erased with its key".getBytes(UTF_8);
   private static final byte[] INBOX_PREFIX = Table.INBOX.getPrefix();
   private static final byte[] OPEN_INVOCATION_PREFIX = Table.OPEN_INVOCATION.getPrefix();
 
+  /** A seek skips the further rows of a key, and costs about as much as reading this many. */
+  private static final int ROWS_PER_SEEK = 64;
+
   private final Journal journal;
 
-  /** The hashes of the keys that had rows when this leader started. */
+  /** The hashes of the keys that may have rows. */
   private final Set<Long> keyHashes = new HashSet<>();
 
-  ErasedInputs(Journal journal) {
+  private ErasedInputs(Journal journal) {
     this.journal = journal;
+  }
+
+  static ErasedInputs load(Journal journal) {
+    ErasedInputs inputs = new ErasedInputs(journal);
     for (long nextHash = 0; nextHash >= 0; ) {
-      List<Long> found = new ArrayList<>(1);
+      List<Long> page = new ArrayList<>();
       journal.scan(
           Table.ERASED_INPUT.getPrefix(),
           Table.ERASED_INPUT.startKey().writeLong(nextHash).toByteArray(),
-          (rowKey, _) -> {
-            found.add(Table.readFields(rowKey).readLong());
-            return false;
-          });
-      keyHashes.addAll(found);
-      nextHash = found.isEmpty() ? -1 : found.getFirst() + 1;
+          (rowKey, _) ->
+              page.add(Table.readFields(rowKey).readLong()) && page.size() < ROWS_PER_SEEK);
+      inputs.keyHashes.addAll(page);
+      nextHash = page.size() < ROWS_PER_SEEK ? -1 : page.getLast() + 1;
+    }
+    return inputs;
+  }
+
+  /** Returns an instance for {@link #addMessage} alone, which reads no stored rows in advance. */
+  public static ErasedInputs createWriter(Journal journal) {
+    return new ErasedInputs(journal);
+  }
+
+  /** Adds a message of {@code partition} to one of its own keys, unless that has arrived. */
+  public void addMessage(KeyId keyId, int partition, long outboxId, long sequence, byte[] payload) {
+    String producerId =
+        ProducerRow.createOutboxId(Outbox.createId(partition, Outbox.getRecoveryId(outboxId)));
+    byte[] producer = journal.get(ProducerTable.createProducerKey(producerId));
+    if (producer == null || sequence > ProducerRow.decodeLastPosition(producerId, producer)) {
+      keyHashes.add(Placement.hashKey(keyId.getKey()));
+      journal.put(
+          createRowKey(
+              keyId, new Trigger.Event(producerId, sequence, payload, /* traceContext= */ null)),
+          RowWriter.EMPTY_VALUE);
     }
   }
 

@@ -18,7 +18,6 @@ import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
-import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdempotencyTable implements InputOutcomes {
   /** Such an event's producer id is this prefix and its idempotency key. Its position is 0. */
-  private static final String PRODUCER_PREFIX = "i";
+  static final String PRODUCER_PREFIX = "i";
 
   /** Replaces the producer id in the row key of a command's id. No event has it. */
   private static final String COMMAND_PRODUCER_ID = "";
@@ -47,11 +45,8 @@ public final class IdempotencyTable implements InputOutcomes {
   /** Precedes the id of a redrive or discard, in place of the producer id. No event has it. */
   private static final String LETTER_COMMAND_PREFIX = "d";
 
-  /** Likewise for the id of an erasure. */
-  private static final String ERASURE_PREFIX = "e";
-
   /** The day in the row keys of events that are accepted and not processed. It is never dropped. */
-  private static final long WAITING_DAY = 0;
+  static final long WAITING_DAY = 0;
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long MAX_WAIT_MILLIS = 60_000;
@@ -73,19 +68,21 @@ public final class IdempotencyTable implements InputOutcomes {
   private final InboxQuota inboxQuota;
   private final Map<WaitKey, List<Waiter>> waiters = new LinkedHashMap<>();
   private final MemoryAccount waiterMemory;
+  private final ErasedIdempotencyRows erasedRows;
 
   /** The sender of the event being admitted. */
   private @Nullable Waiter submitter;
-
-  /** False only if no erased key has a row, which spares each lookup a read. */
-  private boolean hasErasedRows;
 
   public IdempotencyTable(LeaderContext context, InboxQuota inboxQuota) {
     this.context = context;
     this.inboxQuota = inboxQuota;
     this.journal = context.journal();
     waiterMemory = context.host().openAccount(MemoryUse.WAITING_SENDERS);
-    updateHasErasedRows();
+    erasedRows = new ErasedIdempotencyRows(journal);
+  }
+
+  public ErasedIdempotencyRows getErasedRows() {
+    return erasedRows;
   }
 
   public static boolean isIdempotent(Trigger.Event event) {
@@ -120,7 +117,7 @@ public final class IdempotencyTable implements InputOutcomes {
     }
     request.previousIdempotencyKeys().forEach(previousKey -> checkPredecessor(key, previousKey));
     inboxQuota.checkNotFull(key);
-    initializeFirstDay();
+    initializeFirstDay(journal);
     submitter = waiter;
     return new Trigger.Event(producerId, 0, request.payload(), request.traceContext());
   }
@@ -137,10 +134,8 @@ public final class IdempotencyTable implements InputOutcomes {
    */
   void reportErased(KeyId keyId, Trigger.Event event) {
     InputResult result = ErasedInputs.createResult(event);
-    hasErasedRows = true;
-    journal.put(
-        createErasedKey(getToday(), keyId, event.producerId()),
-        encodeResult(event, result, /* invocationId= */ 0));
+    erasedRows.putRow(
+        getToday(), keyId, event.producerId(), encodeResult(event, result, /* invocationId= */ 0));
     context.respondAfterCommit(
         requireNonNull(submitter).caller(),
         new Response.Submitted(result.status(), result.detail()));
@@ -193,7 +188,7 @@ public final class IdempotencyTable implements InputOutcomes {
   }
 
   public void putLastCommandId(KeyId keyId, long commandId) {
-    initializeFirstDay();
+    initializeFirstDay(journal);
     journal.put(
         createKey(getToday(), keyId, COMMAND_PRODUCER_ID),
         new ByteWriter().writeLong(commandId).toByteArray());
@@ -205,85 +200,17 @@ public final class IdempotencyTable implements InputOutcomes {
   }
 
   public void putLetterCommand(KeyId keyId, long commandId) {
-    initializeFirstDay();
+    initializeFirstDay(journal);
     journal.put(
         createKey(getToday(), keyId, LETTER_COMMAND_PREFIX + commandId), RowWriter.EMPTY_VALUE);
   }
 
   /** Returns whether the erasure with {@code commandId} has finished. */
   public boolean hasErasure(KeyId keyId, long commandId) {
-    return hasErasedRows
-        && findRow(keyId, ERASURE_PREFIX + commandId, /* mayBeWaiting= */ false) != null;
-  }
-
-  public void putErasure(KeyId keyId, long commandId) {
-    initializeFirstDay();
-    hasErasedRows = true;
-    journal.put(
-        createErasedKey(getToday(), keyId, ERASURE_PREFIX + commandId), RowWriter.EMPTY_VALUE);
-  }
-
-  /**
-   * Replaces up to {@code maxCount} of the key's rows by ones without its name, replies and errors,
-   * which still identify duplicates. Returns whether none is left, apart from waiting events.
-   */
-  public boolean eraseRows(KeyId keyId, int maxCount) {
-    long firstDay = journal.getHeader().firstIdempotencyDay;
-    for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
-      byte[] prefix = keyId.writeTo(Table.IDEMPOTENCY_KEY.startKey().writeLong(day)).toByteArray();
-      Map<String, byte[]> rows = new LinkedHashMap<>();
-      journal.scan(
-          prefix,
-          prefix,
-          (rowKey, value) -> {
-            String producerId =
-                new ByteReader(rowKey, prefix.length, rowKey.length - prefix.length).readString();
-            rows.put(
-                producerId, producerId.startsWith(PRODUCER_PREFIX) ? removeDetail(value) : value);
-            return rows.size() < maxCount;
-          });
-      for (Map.Entry<String, byte[]> row : rows.entrySet()) {
-        journal.delete(createKey(day, keyId, row.getKey()));
-        journal.put(createErasedKey(day, keyId, row.getKey()), row.getValue());
-        hasErasedRows = true;
-      }
-      if (!rows.isEmpty()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static byte[] removeDetail(byte[] value) {
-    ByteReader reader = new ByteReader(value);
-    ByteWriter writer = new ByteWriter().writeLong(reader.readLong());
-    InputResultRows.copyWithoutDetail(reader, writer);
-    return writer.toByteArray();
-  }
-
-  private void updateHasErasedRows() {
-    hasErasedRows = false;
-    byte[] prefix = Table.ERASED_IDEMPOTENCY_KEY.getPrefix();
-    journal.scan(
-        prefix,
-        prefix,
-        (_, _) -> {
-          hasErasedRows = true;
-          return false;
-        });
-  }
-
-  private static byte[] createErasedKey(long day, KeyId keyId, String producerId) {
-    UUID digest =
-        UUID.nameUUIDFromBytes(
-            keyId.writeTo(new ByteWriter()).writeString(producerId).toByteArray());
-    return Table.ERASED_IDEMPOTENCY_KEY
-        .startKey()
-        .writeLong(day)
-        .writeLong(Placement.hashKey(keyId.getKey()))
-        .writeLong(digest.getMostSignificantBits())
-        .writeLong(digest.getLeastSignificantBits())
-        .toByteArray();
+    return erasedRows.mayHaveRows()
+        && findRow(
+                keyId, ErasedIdempotencyRows.ERASURE_PREFIX + commandId, /* mayBeWaiting= */ false)
+            != null;
   }
 
   /** Answers the senders that have waited long enough, and drops the rows of expired days. */
@@ -301,10 +228,7 @@ public final class IdempotencyTable implements InputOutcomes {
         && !journal.isEntryFull()) {
       long day = header.firstIdempotencyDay++;
       journal.deletePrefix(Table.IDEMPOTENCY_KEY.startKey().writeLong(day).toByteArray());
-      if (hasErasedRows) {
-        journal.deletePrefix(Table.ERASED_IDEMPOTENCY_KEY.startKey().writeLong(day).toByteArray());
-        updateHasErasedRows();
-      }
+      erasedRows.deleteDay(day);
     }
   }
 
@@ -387,8 +311,8 @@ public final class IdempotencyTable implements InputOutcomes {
     long firstDay = journal.getHeader().firstIdempotencyDay;
     for (long day = getToday(); firstDay != 0 && day >= firstDay; day--) {
       byte[] value = journal.get(createKey(day, keyId, producerId));
-      if (value == null && hasErasedRows) {
-        value = journal.get(createErasedKey(day, keyId, producerId));
+      if (value == null) {
+        value = erasedRows.findRow(day, keyId, producerId);
       }
       if (value != null) {
         return value;
@@ -412,15 +336,19 @@ public final class IdempotencyTable implements InputOutcomes {
         .toByteArray();
   }
 
-  private void initializeFirstDay() {
+  static void initializeFirstDay(Journal journal) {
     PartitionHeader header = journal.getHeader();
     if (header.firstIdempotencyDay == 0) {
-      header.firstIdempotencyDay = getToday();
+      header.firstIdempotencyDay = getToday(journal);
     }
   }
 
   private long getToday() {
-    return context.clock().getTime() / DAY_MILLIS;
+    return getToday(journal);
+  }
+
+  static long getToday(Journal journal) {
+    return journal.getHeader().time / DAY_MILLIS;
   }
 
   private static long hashPayload(byte[] payload) {

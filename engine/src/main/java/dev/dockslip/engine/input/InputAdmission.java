@@ -87,7 +87,7 @@ public final class InputAdmission {
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
     responses = new BatchResponses(context);
-    erasedInputs = new ErasedInputs(context.journal());
+    erasedInputs = ErasedInputs.load(context.journal());
     credits =
         new CreditIssuer(context.settings().maxQueuedInputBytes(), context.clock().getNanoTime());
   }
@@ -111,6 +111,10 @@ public final class InputAdmission {
         keyIds,
         index -> isDuplicate(caller, request, index));
     queuedBytes += byteCount;
+  }
+
+  public ErasedInputs getErasedInputs() {
+    return erasedInputs;
   }
 
   public long getQueuedBytes() {

@@ -16,8 +16,11 @@ import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of {@link Table#INPUT_RESULT}. */
@@ -192,26 +195,52 @@ public final class InputResultRows {
   }
 
   /**
-   * Returns a row without its reply or error, or null if it has none that belongs to {@code keyId}.
+   * Gives a waiting input of an erased key its outcome, in a partition that does not serve. Only a
+   * client's producer has a row for one.
    */
-  public static byte @Nullable [] eraseDetail(byte[] value, KeyId keyId) {
-    ByteReader reader = new ByteReader(value);
-    reader.readByte();
-    reader.skip(reader.readVarintAsInt());
-    if (!reader.hasRemaining()
-        || reader.readLong() != Placement.hashKey(keyId.getKey())
-        || !reader.hasRemaining()
-        || reader.readInt() != keyId.getKeyType().hashCode()) {
-      return null;
+  public static void failWaitingInput(Journal journal, KeyId keyId, Trigger.Event event) {
+    String id = event.producerId();
+    byte[] rowKey = startKey(id).writeLong(event.position()).toByteArray();
+    if (journal.get(rowKey) == null) {
+      return;
     }
-    ByteWriter writer = new ByteWriter();
-    copyWithoutDetail(new ByteReader(value), writer);
-    return writer.toByteArray();
+    ProducerRow producer =
+        new ProducerRow(
+            id, journal.get(ProducerTable.createProducerKey(id)), /* maxDetailBytes= */ 0);
+    if (producer.epoch == 0 || event.position() <= producer.getReleasedPosition()) {
+      journal.delete(rowKey);
+    } else {
+      journal.put(rowKey, encodeResult(keyId, ErasedInputs.createResult(event)));
+    }
   }
 
-  /** Copies a status, a replacement of its detail, and the rest of {@code reader}. */
-  static void copyWithoutDetail(ByteReader reader, ByteWriter writer) {
-    InputResult.Status status = reader.readEnum(STATUSES);
+  /**
+   * Returns a function from a row to that row without its reply or error, or to null if it has none
+   * that belongs to one of {@code keyIds}.
+   */
+  public static Function<byte[], byte @Nullable []> createDetailEraser(List<KeyId> keyIds) {
+    record DetailOwner(long keyHash, int keyTypeHash) {}
+    Set<DetailOwner> owners = new HashSet<>();
+    for (KeyId keyId : keyIds) {
+      owners.add(new DetailOwner(Placement.hashKey(keyId.getKey()), keyId.getKeyType().hashCode()));
+    }
+    return value -> {
+      ByteReader reader = new ByteReader(value);
+      reader.readByte();
+      reader.skip(reader.readVarintAsInt());
+      if (value.length - reader.getOffset() < Long.BYTES + Integer.BYTES
+          || !owners.contains(new DetailOwner(reader.readLong(), reader.readInt()))) {
+        return null;
+      }
+      ByteWriter writer = new ByteWriter();
+      reader = new ByteReader(value);
+      copyWithoutDetail(reader.readEnum(STATUSES), reader, writer);
+      return writer.toByteArray();
+    };
+  }
+
+  /** Writes {@code status}, a replacement of the detail at {@code reader}, and what follows it. */
+  static void copyWithoutDetail(InputResult.Status status, ByteReader reader, ByteWriter writer) {
     reader.skip(reader.readVarintAsInt());
     writer
         .writeEnum(status == InputResult.Status.REPLIED ? InputResult.Status.PROCESSED : status)

@@ -186,6 +186,10 @@ public final class ProducerRow {
     return (session.isPeer() ? OUTBOX_PREFIX : CLIENT_PREFIX) + name;
   }
 
+  static String createOutboxId(long outboxId) {
+    return OUTBOX_PREFIX + outboxId;
+  }
+
   /** Returns what {@code rows} have accepted from an outbox, or null if nothing. */
   public static Response.@Nullable MessageFlow readOutboxFlow(
       RowReader rows, int sourceId, int recoveryId) {

@@ -489,7 +489,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       Lineage lineage = Lineage.load(partition.getId(), getRows().getCache());
       if (lineage.isKnownTo(services.placementSupplier().get())) {
         splitRole = new SplitRole(electedTerm, this, partition, services, lineage);
-        if (splitRole.getSplits().mayServe()) {
+        if (splitRole.getSplits().mayServe() && !splitRole.isErasing()) {
           leadership =
               new Leadership(electedTerm, this, partition, services, splitRole, invocations);
         }
@@ -521,15 +521,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       role.proposeEntry();
     }
     if (!getRows().isFull() && !role.getJournal().isCongested()) {
-      role.getSplits().advance();
+      role.advance();
     }
-    if (splitRole == null || role.getSplits().needsTicks()) {
+    if (splitRole == null || role.isErasing() || role.getSplits().needsTicks()) {
       nextRoundNanos = eventLoop.getNanoTime() + SPLIT_TICK_NANOS;
     }
     if (splitRole != null && role.getJournal().hasOpenEntry()) {
       role.proposeEntry();
     }
-    return splitRole != null && role.getSplits().hasWork() && !getRows().isFull();
+    return splitRole != null && role.hasWork() && !getRows().isFull();
   }
 
   private void closeLeadership() {
@@ -544,7 +544,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   private void announceLeader() {
-    boolean isServing = splitRole != null;
+    boolean isServing = splitRole != null && !splitRole.isErasing();
     runOnLoop(() -> partition.announceLeader(isServing));
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.engine.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.admin.RestoredErasures;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryAccount;
@@ -14,6 +15,7 @@ import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.SplitMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the {@link Splits} of one term to their partition. It owns the term's {@link Journal},
@@ -28,6 +30,9 @@ final class SplitRole implements SplitHost {
   private final MemoryAccount uncommittedMemory;
   private final Journal journal;
   private final Splits splits;
+
+  /** What a restore has left to erase. Until then, the leader does not serve. */
+  private final @Nullable RestoredErasures erasures;
 
   SplitRole(
       long term,
@@ -57,6 +62,30 @@ final class SplitRole implements SplitHost {
           });
     }
     splits = new Splits(this, journal, engine.getRows().getCache(), lineage);
+    erasures =
+        splits.mayServe()
+            ? RestoredErasures.resume(journal, partition.getId(), getOwnPlacement(), getLimits())
+            : null;
+  }
+
+  boolean isErasing() {
+    return erasures != null;
+  }
+
+  /** Takes a bounded step of the erasures, or else of the splits. It may restart the leader. */
+  void advance() {
+    if (erasures == null) {
+      splits.advance();
+    } else if (erasures.isDone()) {
+      restart();
+    } else {
+      erasures.runStep();
+    }
+  }
+
+  /** Returns whether {@link #advance} can take another step at once. */
+  boolean hasWork() {
+    return erasures == null ? splits.hasWork() : !journal.isCongested();
   }
 
   Journal getJournal() {

@@ -185,7 +185,15 @@ public final class PartitionProcessor {
     KeyTypePurge keyTypePurge =
         new KeyTypePurge(context, keys, runQueue, quarantine, calls, inboxPurge, deadLetters);
     erasures =
-        new KeyErasures(context, keys, runQueue, calls, keyTypePurge, deadLetters, idempotencyKeys);
+        new KeyErasures(
+            context,
+            keys,
+            runQueue,
+            calls,
+            keyTypePurge,
+            deadLetters,
+            idempotencyKeys,
+            admission.getErasedInputs());
     emitSweep = new DeadLetterEmitSweep(context, deadLetters, streams);
     outcomeBackfill = new OutcomeHashBackfill(context);
     router =

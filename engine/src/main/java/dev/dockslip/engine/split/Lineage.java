@@ -59,6 +59,13 @@ public record Lineage(
     return origin == null || recoveryId > origin.recoveryId() ? recoveryId : ancestry.recoveryId();
   }
 
+  /** Returns whether rows are still to be imported, delivered to a child or deleted. */
+  public boolean hasUnfinishedSplit(Placement placement) {
+    return !ownsRange(placement)
+        || cutovers.stream()
+            .anyMatch(cutover -> !cutover.isCleanedUp() || !cutover.requiredProgress().isActive());
+  }
+
   boolean ownsRange(Placement placement) {
     return isActivated || placement.getGroup(partitionId).origin() == null;
   }

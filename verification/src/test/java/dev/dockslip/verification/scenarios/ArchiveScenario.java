@@ -47,10 +47,14 @@ abstract class ArchiveScenario extends SimulatedScenario {
     for (SimulatedNode node : cluster.getNodes()) {
       node.restoreStorage(plan.timelineId());
     }
+    startRestoredNodes();
+    return plan;
+  }
+
+  void startRestoredNodes() {
     cluster.getNodes().forEach(SimulatedNode::start);
     waitUntilReady();
     client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
-    return plan;
   }
 
   /** Replaces the cluster with {@code nodeCount} empty nodes, and repairs the store. */
@@ -62,7 +66,10 @@ abstract class ArchiveScenario extends SimulatedScenario {
 
   RestorePlan savePlan(RestoreTarget target) throws IOException {
     RestorePlanner planner = new RestorePlanner(getArchive(), getArchive(), target);
-    RestorePlan plan = planner.createPlan(getTrueTime(), simulator.getRandom());
+    RestorePlan plan =
+        planner
+            .createPlan(getTrueTime(), simulator.getRandom())
+            .addErasures(getArchive(), Runnable::run, Runnable::run);
     planner.savePlan(plan, () -> {});
     return plan;
   }

@@ -1,77 +1,31 @@
 package dev.dockslip.verification.scenarios;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dockslip.api.Codec;
-import dev.dockslip.api.Context;
-import dev.dockslip.api.MapState;
-import dev.dockslip.api.TerminalException;
-import dev.dockslip.api.ValueState;
-import dev.dockslip.archive.ArchiveStream;
-import dev.dockslip.archive.CheckpointManifest;
-import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.maintenance.ArchiveExpiry;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
 import dev.dockslip.archive.restore.LaterErasures;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
-import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.client.Submission;
-import dev.dockslip.engine.journal.EntryCursor;
-import dev.dockslip.engine.journal.EntryFormat;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.raft.Entry;
-import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erased key leaves no row, no emit and no archived byte, and no other key loses anything. */
-final class ErasureTest extends KeySetScenario {
-  private static final Duration DEADLINE = Duration.ofSeconds(40);
-  private static final String MARKER = "marker";
-  private static final String KEY = SplitScenario.findKey(MARKER, 1L << 61, (1L << 62) - 1);
-  private static final List<String> OTHER_KEYS = createNames("other", 30);
-  private static final MapState<String> ENTRIES = MapState.of("entries", String.class);
-  private static final ValueState<String> DOCUMENT = ValueState.of("document", String.class);
-
-  ErasureTest() {
-    nodeSettings = nodeSettings.withErasureDeadline(DEADLINE).withMaxBacklogBytes(1 << 20);
-    UploadSettings uploads = requireNonNull(archive).settings();
-    archive =
-        new SimulatedArchive(
-            store,
-            new UploadSettings(
-                uploads.uploadInterval(),
-                uploads.maxBacklogBytes(),
-                uploads.objectBytes(),
-                DEADLINE));
-    eventHandler = ErasureTest::storeEverywhere;
-    services.responder =
-        attempt ->
-            attempt.request().contains(MARKER)
-                ? RecordingServices.UNAVAILABLE
-                : RecordingServices.answerWithIndex(attempt);
-  }
-
+final class ErasureTest extends ErasureScenario {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void archiveHasNoMarkerAfterFaultsAndSplits(long seed) throws IOException {
@@ -109,15 +63,7 @@ final class ErasureTest extends KeySetScenario {
     startConsumer();
     assertEmitsOfEach(OTHER_KEYS, "before", "after");
     assertThat(consumer.getEmits(KEY)).isEmpty();
-    pollUntil(
-        "the backlog is empty",
-        () ->
-            client.getPlacement().partitions().stream()
-                .allMatch(
-                    partition ->
-                        awaitResult(client.getAdmin().getPartitionStatus(partition.id()))
-                                .backlogBytes()
-                            == 0));
+    assertBacklogDrains();
   }
 
   @ParameterizedTest
@@ -184,7 +130,6 @@ final class ErasureTest extends KeySetScenario {
     runFor(Duration.ofSeconds(12));
 
     restoreState(cutTime);
-    waitForRepeatedErasure();
     producer = openProducer(source);
     assertDropped(processEvent(KEY, MARKER + " processed"));
     startSplit(Placement.hashKey(KEY));
@@ -216,7 +161,9 @@ final class ErasureTest extends KeySetScenario {
         .getStream(timelineId, 0, /* recoveryId= */ 1)
         .writeSegment(getArchive().getStream(timelineId, 0, /* recoveryId= */ 0).readLastSegment());
 
-    assertThat(new LaterErasures(plan, plan.partitions().getFirst(), getArchive()).getKeys())
+    assertThat(
+            new LaterErasures(plan, plan.partitions().getFirst(), getArchive(), Runnable::run)
+                .getKeys())
         .containsExactly(new KeyId(ITEMS.name(), KEY));
   }
 
@@ -227,16 +174,9 @@ final class ErasureTest extends KeySetScenario {
     Instant cutTime = waitForCutTime();
     eraseKey();
     runFor(Duration.ofSeconds(12));
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.losePower();
-      node.replaceStorage(node.getStorage().copyFiles());
-    }
-    cluster.getNodes().forEach(SimulatedNode::start);
-    runFor(Duration.ofSeconds(10));
-    recoverCluster();
+    recoverFromCopies();
 
     restoreState(cutTime);
-    waitForRepeatedErasure();
 
     assertThat(readKey(KEY)).isEqualTo(readKey("never used"));
   }
@@ -261,6 +201,43 @@ final class ErasureTest extends KeySetScenario {
     assertEmits(KEY, "second life");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keysOwnMessageDoesNotCreateItAgain(long seed) {
+    random = new SplittableRandom(seed);
+    eventHandler =
+        (context, event) -> {
+          countOrDelete(context, event);
+          context.send(ITEMS, context.key(), event);
+        };
+    startCluster();
+    for (String key : createNames("loop", 8)) {
+      processEvent(key, MARKER);
+      scheduleRandomFault();
+      awaitResult(client.getAdmin().eraseKey(ITEMS.name(), key));
+    }
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(listKeys(ALL_ITEMS)).isEmpty();
+  }
+
+  @Test
+  void callInFlightDelaysNoOtherKeysErasure() {
+    partitionCount = 1;
+    services.responder = _ -> null;
+    startCluster();
+    processEvent(KEY, MARKER + " async");
+    processEvents(OTHER_KEYS, "before");
+    CompletableFuture<Void> delayed = client.getAdmin().eraseKey(ITEMS.name(), KEY);
+    runFor(Duration.ofMillis(200));
+
+    eraseKeys(OTHER_KEYS);
+
+    assertThat(delayed).isNotDone();
+    awaitResult(delayed);
+    assertThat(listKeys(ALL_ITEMS)).isEmpty();
+  }
+
   @Test
   void isRefusedWithoutADeadline() {
     nodeSettings = nodeSettings.withErasureDeadline(null);
@@ -270,120 +247,5 @@ final class ErasureTest extends KeySetScenario {
     assertThatThrownBy(this::eraseKey).hasMessageContaining("erasure.deadline is missing");
 
     assertThat(readCount(KEY)).isEqualTo(1);
-  }
-
-  private static void storeEverywhere(Context context, String event) {
-    countAndEmit(context, event);
-    context.reply(event);
-    context.state(DOCUMENT).set(event.repeat(100));
-    context.state(ENTRIES).put(event, event.repeat(500));
-    context.timers().set(event, Duration.ofDays(30), Codec.utf8(), event);
-    if (event.contains("async")) {
-      context.callAsync("call", TEXTS, event);
-    } else if (event.contains("call")) {
-      context.call("call", PAYMENTS, event);
-    } else if (event.contains("fail")) {
-      throw new TerminalException(event);
-    }
-  }
-
-  private void fillKey() {
-    processEvents(OTHER_KEYS, "before");
-    producer = openProducer(ProducerSettings.named("retaining").withRetainedReplies());
-    awaitResult(resendEvent());
-    for (int index = 0; index < 12; index++) {
-      processEvent(KEY, MARKER + index + " " + "x".repeat(300));
-      processEvent(KEY, MARKER + " fail");
-      processEvent(KEY, MARKER + " async");
-    }
-    awaitResult(client.getAdmin().retryKey(ITEMS.name(), KEY));
-    processEvents(OTHER_KEYS, "after");
-    for (int index = 0; index < 10; index++) {
-      awaitResult(
-          client.submitEvent(
-              Submission.of(ITEMS, KEY, MARKER + " call"), MARKER + index, Duration.ZERO));
-    }
-    runFor(Duration.ofSeconds(2));
-  }
-
-  private CompletableFuture<Outcome> resendEvent() {
-    return client.submitEvent(Submission.of(ITEMS, KEY, MARKER), MARKER, Duration.ofSeconds(10));
-  }
-
-  private void eraseKey() {
-    awaitResult(client.getAdmin().eraseKey(ITEMS.name(), KEY));
-  }
-
-  private void assertErasedAgain() {
-    waitForRepeatedErasure();
-    assertErased();
-    startConsumer();
-    assertEmitsOfEach(OTHER_KEYS, "before", "after");
-    assertThat(consumer.getEmits(KEY)).isEmpty();
-  }
-
-  private Instant waitForCutTime() {
-    runFor(Duration.ofSeconds(2));
-    Instant time = getTrueTime();
-    runFor(Duration.ofSeconds(1));
-    return time;
-  }
-
-  private void waitForRepeatedErasure() {
-    pollUntil(
-        "the erasure is repeated",
-        () ->
-            awaitResult(
-                client
-                    .getStateReader()
-                    .readKey(ITEMS.name(), KEY)
-                    .handle((_, failure) -> failure == null)));
-  }
-
-  private static void assertDropped(Outcome outcome) {
-    assertThat(outcome.status()).isEqualTo(Outcome.Status.FAILED);
-    assertThat(outcome.error()).contains("erased");
-  }
-
-  private void assertErased() {
-    assertThat(readKey(KEY)).isEqualTo(readKey("never used"));
-    assertThat(awaitResult(client.getJournalReader().readJournal(ITEMS.name(), KEY, 10)).records())
-        .isEmpty();
-    assertThat(awaitResult(client.getAdmin().listDeadLetters(10))).isEmpty();
-    OTHER_KEYS.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(2));
-  }
-
-  /** Searches every object of the archive, decompressed. */
-  private List<String> findMarkedObjects() throws IOException {
-    List<String> found = new ArrayList<>();
-    BiConsumer<String, byte[]> search =
-        (name, bytes) -> {
-          String text = new String(bytes, StandardCharsets.ISO_8859_1);
-          int index = text.indexOf(MARKER);
-          if (index >= 0) {
-            found.add(
-                name + ": " + HexFormat.of().formatHex(bytes, Math.max(0, index - 24), index));
-          }
-        };
-    store.getObjects().forEach(search);
-    for (ArchiveStream stream : getArchive().listStreams(getArchive().findLastTimelineId())) {
-      for (long index : stream.listCheckpointIndexes()) {
-        CheckpointManifest manifest = stream.readCheckpoint(index);
-        for (int number = 0; number < manifest.chunkCount(); number++) {
-          search.accept(stream.getCheckpointName(index), stream.readChunk(manifest, number));
-        }
-      }
-      for (SegmentRange range : stream.listAllSegments()) {
-        for (Entry entry : stream.readSegment(range).entries()) {
-          if (entry.type() == Entry.Type.COMMAND) {
-            for (EntryCursor cursor = EntryFormat.openCursor(entry.payload()); cursor.advance(); ) {
-              search.accept(stream.getSegmentName(range), cursor.copyKey());
-              search.accept(stream.getSegmentName(range), cursor.copyValue());
-            }
-          }
-        }
-      }
-    }
-    return found;
   }
 }

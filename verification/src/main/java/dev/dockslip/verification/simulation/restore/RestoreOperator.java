@@ -52,8 +52,10 @@ final class RestoreOperator {
             () -> {
               RestorePlanner planner = new RestorePlanner(archive, archive, target);
               RestorePlan plan =
-                  planner.createPlan(
-                      Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom());
+                  planner
+                      .createPlan(
+                          Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom())
+                      .addErasures(archive, Runnable::run, Runnable::run);
               planner.savePlan(plan, () -> {});
               return plan;
             });
