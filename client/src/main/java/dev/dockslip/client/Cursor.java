@@ -1,5 +1,7 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.EmitSequences;
+
 /**
  * A subscription's progress on one partition, for a {@link CursorStore} to keep.
  *
@@ -10,6 +12,15 @@ package dev.dockslip.client;
  *     differs from its own
  */
 public record Cursor(long epoch, long sequence, long historyId) {
+  /** Returns the cursor at a {@code position} of the protocol; see {@link EmitSequences}. */
+  static Cursor fromPosition(long epoch, long position, long historyId) {
+    return new Cursor(epoch, EmitSequences.toSequence(position, historyId), historyId);
+  }
+
+  long toPosition() {
+    return EmitSequences.toPosition(sequence, historyId);
+  }
+
   /**
    * Returns the cursor that replaces this stored one when the partition is claimed in {@code
    * newEpoch}.

@@ -23,7 +23,8 @@ public interface CursorStore {
   /**
    * Durably raises the stored epoch of {@code partition} to that of {@code offered}, and returns
    * the cursor to resume after. Called on the consumer's executor before the first batch, and again
-   * after the handler or this method has thrown.
+   * after the handler or this method has thrown. After a forced recovery or a restore, it is also
+   * called for some ids that the cluster does not have, to find the cursors of undone splits.
    *
    * @param offered the new epoch, and the sequence to start from if none is stored
    * @throws DockslipException with reason {@code FENCED} if the stored epoch is higher

@@ -3,6 +3,7 @@ package dev.dockslip.client;
 import dev.dockslip.api.Output;
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
@@ -234,7 +235,7 @@ public final class DockslipClient implements AutoCloseable {
             new Request.PeekEmits(
                 partition,
                 output.name(),
-                afterSequence,
+                EmitSequences.toPosition(afterSequence, previousPage.historyId()),
                 previousPage.historyId(),
                 maxWait.toMillis()),
             Response.PeekedEmits.class,

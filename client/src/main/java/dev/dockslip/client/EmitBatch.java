@@ -1,6 +1,7 @@
 package dev.dockslip.client;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.message.Emit;
 import java.util.List;
 
@@ -23,7 +24,11 @@ public record EmitBatch<T>(
   static <T> EmitBatch<T> decodeEmits(
       int partition, Cursor previousCursor, long historyId, List<Emit> stored, Codec<T> codec) {
     List<Emitted<T>> emits =
-        Emitted.decodeEmits(partition, previousCursor.sequence(), stored, codec);
+        Emitted.decodeEmits(
+            partition,
+            EmitSequences.toSequence(previousCursor.toPosition(), historyId),
+            stored,
+            codec);
     return new EmitBatch<>(
         partition, previousCursor, historyId, emits, stored.size() - emits.size());
   }
@@ -34,7 +39,9 @@ public record EmitBatch<T>(
 
   /** Returns the cursor to store with this batch's effects. */
   public Cursor getNextCursor() {
-    return new Cursor(
-        previousCursor.epoch(), previousCursor.sequence() + emits.size() + erasedCount, historyId);
+    return Cursor.fromPosition(
+        previousCursor.epoch(),
+        previousCursor.toPosition() + emits.size() + erasedCount,
+        historyId);
   }
 }

@@ -1,6 +1,7 @@
 package dev.dockslip.client;
 
 import dev.dockslip.api.Codec;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
@@ -22,9 +23,9 @@ public record EmitPage<T>(
 
   static <T> EmitPage<T> decodePage(int partition, Response.PeekedEmits page, Codec<T> codec) {
     List<Emit> stored = Emit.readBlock(page.block());
-    List<Emitted<T>> emits = Emitted.decodeEmits(partition, page.previousSequence(), stored, codec);
-    return new EmitPage<>(
-        page.previousSequence(), page.historyId(), emits, stored.size() - emits.size());
+    long previousSequence = EmitSequences.toSequence(page.previousSequence(), page.historyId());
+    List<Emitted<T>> emits = Emitted.decodeEmits(partition, previousSequence, stored, codec);
+    return new EmitPage<>(previousSequence, page.historyId(), emits, stored.size() - emits.size());
   }
 
   /** Returns the sequence to continue after. */

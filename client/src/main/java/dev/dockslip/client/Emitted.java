@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One committed emit. Within an output, {@code partition} and {@code sequence} identify it, and are
  * the same in every delivery.
  *
- * @param sequence counts the partition's emits to the output from 1. Only an erased key, or a dead
- *     letter that was deleted while its output had no subscription, leaves gaps
+ * @param sequence counts the partition's emits to the output from 1. An erased key, or a dead
+ *     letter that was deleted while its output had no subscription, leaves a gap. After a forced
+ *     recovery or a restore, it continues far above that of every lost emit
  * @param traceContext that of the input that led to the emit, or null
  */
 public record Emitted<T>(

@@ -55,7 +55,8 @@ public final class ManualConsumer<T> {
                     .start(router.getRequestTimeout()))
         .thenApply(
             claimed ->
-                new Cursor(claimed.epoch(), claimed.acknowledgedSequence(), claimed.historyId()));
+                Cursor.fromPosition(
+                    claimed.epoch(), claimed.acknowledgedSequence(), claimed.historyId()));
   }
 
   /**
@@ -72,7 +73,7 @@ public final class ManualConsumer<T> {
             output.name(),
             subscription,
             cursor.epoch(),
-            cursor.sequence(),
+            cursor.toPosition(),
             cursor.historyId(),
             maxBytes,
             maxWait.toMillis());
@@ -102,7 +103,7 @@ public final class ManualConsumer<T> {
             output.name(),
             subscription,
             cursor.epoch(),
-            cursor.sequence(),
+            cursor.toPosition(),
             cursor.historyId());
     return router.call(request, Response.Done.class).thenAccept(done -> {});
   }

@@ -69,7 +69,7 @@ final class PartitionReader {
   private State state = State.WAITING;
   private Cursor handledCursor = new Cursor(0, 0, 0);
   private Cursor fetchedCursor = handledCursor;
-  private long acknowledgedSequence;
+  private long acknowledgedPosition;
   private long acknowledgeTimeNanos;
   private boolean taskRunning;
 
@@ -131,7 +131,7 @@ final class PartitionReader {
   void onTick(long nowNanos) {
     if (state.compareTo(State.STOPPING) <= 0
         && acknowledgeCall == null
-        && handledCursor.sequence() > acknowledgedSequence
+        && handledCursor.toPosition() > acknowledgedPosition
         && nowNanos - acknowledgeTimeNanos >= 0) {
       acknowledgeTimeNanos = nowNanos + ACKNOWLEDGE_INTERVAL_NANOS;
       sendAcknowledgement(PartitionCall.NO_TIMEOUT, () -> {}, this::handleRefusal);
@@ -149,9 +149,9 @@ final class PartitionReader {
             router,
             new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
             claimed -> {
-              acknowledgedSequence = claimed.acknowledgedSequence();
+              acknowledgedPosition = claimed.acknowledgedSequence();
               handledCursor =
-                  new Cursor(claimed.epoch(), acknowledgedSequence, claimed.historyId());
+                  Cursor.fromPosition(claimed.epoch(), acknowledgedPosition, claimed.historyId());
               state = State.RESUMING;
               findResumeCursor();
             },
@@ -185,7 +185,7 @@ final class PartitionReader {
               delivery.getOutputName(),
               delivery.getSubscription(),
               fetchedCursor.epoch(),
-              fetchedCursor.sequence(),
+              fetchedCursor.toPosition(),
               fetchedCursor.historyId(),
               missingBytes,
               FETCH_WAIT_MILLIS),
@@ -225,8 +225,8 @@ final class PartitionReader {
       prefetchedBytes += response.block().length;
     }
     fetchedCursor =
-        new Cursor(
-            fetchedCursor.epoch(), fetchedCursor.sequence() + emits.size(), response.historyId());
+        Cursor.fromPosition(
+            fetchedCursor.epoch(), fetchedCursor.toPosition() + emits.size(), response.historyId());
     advance();
   }
 
@@ -316,7 +316,7 @@ final class PartitionReader {
   private void releasePartition() {
     state = State.RELEASING;
     cancelAcknowledgement();
-    if (handledCursor.sequence() > acknowledgedSequence) {
+    if (handledCursor.toPosition() > acknowledgedPosition) {
       // If this fails, the next owner resumes from an earlier cursor.
       sendAcknowledgement(releaseTimeout, this::finishRelease, cause -> finishRelease());
     } else {
@@ -346,7 +346,7 @@ final class PartitionReader {
     Consumer<Response.Done> callback =
         done -> {
           acknowledgeCall = null;
-          acknowledgedSequence = request.sequence();
+          acknowledgedPosition = request.sequence();
           onSuccess.run();
         };
     acknowledgeCall =
@@ -360,7 +360,7 @@ final class PartitionReader {
         delivery.getOutputName(),
         delivery.getSubscription(),
         handledCursor.epoch(),
-        handledCursor.sequence(),
+        handledCursor.toPosition(),
         handledCursor.historyId());
   }
 

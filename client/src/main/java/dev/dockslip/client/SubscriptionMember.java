@@ -37,6 +37,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private final ClientLoop loop;
   private final Delivery<?> delivery;
   private final Executor executor;
+  private final UndoneSplitCheck undoneSplits;
   private final Map<Integer, PartitionReader> readers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private String memberName = "";
@@ -55,6 +56,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
         configuredExecutor != null
             ? configuredExecutor
             : createExecutor(delivery.getSubscription(), termination);
+    undoneSplits = new UndoneSplitCheck(router, delivery, executor, this);
   }
 
   /** Thread-safe. */
@@ -150,7 +152,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
 
   private void handleMembers(Response.Members response, List<PartitionReader> listedReaders) {
     joinCall = null;
-    if (closing || !response.complete()) {
+    if (closing || !undoneSplits.pollPassed() || !response.complete()) {
       return;
     }
     List<String> members = response.members();

@@ -2,6 +2,7 @@ package dev.dockslip.engine.journal;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.IdRanges;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowReader;
@@ -14,12 +15,6 @@ public final class PartitionHeader {
 
   /** More than a partition runs in a month at full speed. */
   private static final long MAX_LOST_INVOCATION_COUNT = 1L << 40;
-
-  /**
-   * More than a partition uses. A recovery id is a time in seconds of 31 bits, so ids stay below
-   * 2^53, which JavaScript represents exactly.
-   */
-  private static final long IDS_PER_SECOND = 1L << 21;
 
   /** No {@link KeyId} has an empty key type, so this collides with no main row. */
   private static final byte[] ROW_KEY = {RowCache.POINT_ROW_TAG, 0};
@@ -142,7 +137,7 @@ public final class PartitionHeader {
 
   /** Returns a number above all invocation ids and epochs from before the last recovery. */
   public long getIdRangeStart() {
-    return recoveryId * IDS_PER_SECOND;
+    return IdRanges.getRangeStart(recoveryId);
   }
 
   /** Returns {@link #time}, or 0 for the child of a split that does not have its keys yet. */

@@ -27,12 +27,16 @@ final class DictionaryBuilder {
 
   private final Journal journal;
 
+  /** False with an erasure deadline: a name can be personal data, and would outlive its keys. */
+  private final boolean addsNames;
+
   /** The hashes of the keys that have written each name without an entry. Cleared when full. */
   private final Map<String, Set<Integer>> keyHashesByName = new HashMap<>();
 
   private RowDictionary dictionary;
 
-  DictionaryBuilder(Journal journal) {
+  DictionaryBuilder(Journal journal, boolean addsNames) {
+    this.addsNames = addsNames;
     this.journal = journal;
     dictionary = RowDictionary.load(journal);
   }
@@ -53,7 +57,8 @@ final class DictionaryBuilder {
   }
 
   private void offerName(KeyId writer, String name) {
-    if (dictionary.getEntryCount(Kind.NAME) == MAX_NAME_COUNT
+    if (!addsNames
+        || dictionary.getEntryCount(Kind.NAME) == MAX_NAME_COUNT
         || name.length() > MAX_NAME_LENGTH
         || dictionary.findNameId(name) != RowDictionary.NO_ID) {
       return;

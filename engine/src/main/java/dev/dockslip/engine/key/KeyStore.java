@@ -59,7 +59,9 @@ public final class KeyStore {
       KnownClients clients) {
     journal = context.journal();
     synchronizedRows = context.host().getSynchronizedRows();
-    dictionaryBuilder = new DictionaryBuilder(journal);
+    dictionaryBuilder =
+        new DictionaryBuilder(
+            journal, /* addsNames= */ context.settings().erasureDeadline() == null);
     this.timers = timers;
     this.runQueue = runQueue;
     this.inboxQuota = inboxQuota;

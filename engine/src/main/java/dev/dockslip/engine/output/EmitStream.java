@@ -10,6 +10,7 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import java.nio.ByteBuffer;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The emits of one output, or the messages to one partition, numbered from 1 without gaps. They are
  * stored as rows, in blocks of one log entry each, until every subscriber has acknowledged them.
  * Most blocks are deleted before a checkpoint; the rest go to disk and into snapshots like any
- * other row, so a lagging subscriber never pins the log.
+ * other row, so a lagging subscriber never pins the log. Its sequences are what {@link
+ * EmitSequences} calls positions.
  */
 public final class EmitStream {
   /** Bounds the search for the block that holds a sequence. */
@@ -90,18 +92,17 @@ public final class EmitStream {
   /**
    * Loads a stream.
    *
-   * @param ownHistoryId the {@link StreamHistory} id of the emits that this instance appends
+   * @param randomId makes the {@link StreamHistory} id of the emits that this instance appends
    */
   EmitStream(
       String name,
-      long ownHistoryId,
+      long randomId,
       List<String> declaredSubscribers,
       Journal journal,
       EngineLimits limits,
       Listener listener) {
     this.name = name;
     blockOverheadBytes = createBlockKey(0).length + Integer.BYTES;
-    this.ownHistoryId = ownHistoryId;
     this.journal = journal;
     this.limits = limits;
     this.listener = listener;
@@ -119,7 +120,19 @@ public final class EmitStream {
     declaredSubscribers.forEach(
         subscriber -> cursors.putIfAbsent(subscriber, new Cursor(0, trimmedSequence)));
     long firstEpoch = journal.getHeader().getIdRangeStart();
-    if (lastEpoch < firstEpoch) {
+    boolean isFirstSinceRecovery = lastEpoch < firstEpoch;
+    // A new stream may have the name and the partition id of one that the recovery has lost.
+    ownHistoryId =
+        randomId == StreamHistory.NO_ID
+            ? randomId
+            : EmitSequences.createHistoryId(
+                randomId,
+                history.getId(lastSequence + 1),
+                lastSequence,
+                isFirstSinceRecovery || lastSequence == 0 ? journal.getHeader().recoveryId : 0);
+    if (isFirstSinceRecovery) {
+      // The row keeps the new range for later leaders, even if this one appends nothing.
+      history.assignId(lastSequence + 1, ownHistoryId);
       lastEpoch = firstEpoch;
       cursors.replaceAll((_, cursor) -> new Cursor(0, cursor.sequence()));
     }
@@ -140,9 +153,13 @@ public final class EmitStream {
         ErrorCode.CONFLICT,
         rangeEnd.isPresent() && sequence > lastSharedSequence
             ? "the cursor at sequence %d is too new: its history %d of output '%s' ends at sequence %d; if a forced recovery or a restore lost the later emits, set the stored cursor to that sequence or delete it"
-                .formatted(sequence, historyId, name, lastSharedSequence)
+                .formatted(
+                    EmitSequences.toSequence(sequence, historyId),
+                    historyId,
+                    name,
+                    EmitSequences.toSequence(lastSharedSequence, historyId))
             : "the cursor at sequence %d of history %d does not belong to output '%s': it is from another cluster, output or partition, or a forced recovery or a restore lost its emits; delete the stored cursor to resume from the acknowledged one"
-                .formatted(sequence, historyId, name));
+                .formatted(EmitSequences.toSequence(sequence, historyId), historyId, name));
   }
 
   /**
@@ -150,6 +167,14 @@ public final class EmitStream {
    */
   long getHistoryId(long sequence) {
     return history.getId(sequence);
+  }
+
+  /**
+   * Returns the last position whose sequence is at most {@code sequence}; see {@link
+   * EmitSequences}.
+   */
+  long findPosition(long sequence) {
+    return history.findPosition(sequence);
   }
 
   /** Returns the history id of a cursor that has passed the result of {@link #readEmits}. */

@@ -2,6 +2,7 @@ package dev.dockslip.engine.output;
 
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.EmitSequences;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -42,6 +43,19 @@ final class StreamHistory {
         .filter(range -> range.getValue() == id)
         .mapToLong(range -> getRangeEnd(range.getKey()))
         .findFirst();
+  }
+
+  /**
+   * Returns the last position whose {@link EmitSequences#toSequence} is at most {@code sequence}.
+   */
+  long findPosition(long sequence) {
+    for (Map.Entry<Long, Long> range : idsByFirstSequence.descendingMap().entrySet()) {
+      if (EmitSequences.toSequence(range.getKey() - 1, range.getValue()) <= sequence) {
+        return Math.min(
+            EmitSequences.toPosition(sequence, range.getValue()), getRangeEnd(range.getKey()));
+      }
+    }
+    return idsByFirstSequence.isEmpty() ? sequence : 0;
   }
 
   /** Removes the ids that only emits before {@code sequence} have. */

@@ -6,6 +6,7 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -87,11 +88,13 @@ public final class Subscriptions {
           ErrorCode.CONFLICT,
           "cursor %d of subscription '%s' is too old: partition %d keeps output '%s' after sequence %d"
               .formatted(
-                  request.afterSequence(),
+                  EmitSequences.toSequence(request.afterSequence(), request.historyId()),
                   request.subscription(),
                   context.partition(),
                   request.output(),
-                  output.getTrimmedSequence()));
+                  EmitSequences.toSequence(
+                      output.getTrimmedSequence(),
+                      output.getHistoryId(output.getTrimmedSequence()))));
     }
     endWaitingFetch(request);
     WaitingFetch fetch =
@@ -109,6 +112,10 @@ public final class Subscriptions {
     if (request.historyId() != StreamHistory.NO_ID) {
       output.checkCursor(request.afterSequence(), request.historyId());
     }
+    long afterPosition =
+        request.historyId() == StreamHistory.NO_ID
+            ? output.findPosition(request.afterSequence())
+            : request.afterSequence();
     if (waitingPeeks.size() >= MAX_WAITING_PEEK_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
@@ -118,9 +125,9 @@ public final class Subscriptions {
         new WaitingPeek(
             caller,
             output,
-            Math.min(request.afterSequence(), output.getCommittedSequence()),
+            Math.min(afterPosition, output.getCommittedSequence()),
             computeDeadline(request.maxWaitMillis()));
-    if (request.afterSequence() > output.getCommittedSequence() && isReady(peek)) {
+    if (afterPosition > output.getCommittedSequence() && isReady(peek)) {
       // The reader asks for the end of the output, which a replaced leader would understate.
       context.respondAfterCommit(caller, readEmits(peek, MAX_PEEK_BYTES));
     } else if (isReady(peek)) {

@@ -317,9 +317,16 @@ final class RecoveryPlanner {
     Placement.Partition parent = placement.getGroup(origin.parentId());
     return origin.pending()
             || stoppedPartitions.contains(parent)
-            || parent.getLastRecoveryId() > origin.recoveryId()
+            || parent.recoveries().stream()
+                .anyMatch(
+                    recovery -> recovery.id() > origin.recoveryId() && !isRestore(recovery, group))
         ? Optional.of(chooseAnySource(group))
         : Optional.empty();
+  }
+
+  /** A restore gives all groups one recovery without a source, and its cut loses no cutover. */
+  private static boolean isRestore(Placement.Recovery recovery, Placement.Partition child) {
+    return recovery.sourceId() == 0 && child.recoveries().contains(recovery);
   }
 
   /** For a group that can start empty. The placement replaces the control group's state. */

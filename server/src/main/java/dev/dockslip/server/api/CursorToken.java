@@ -1,23 +1,28 @@
 package dev.dockslip.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Cursor;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
  * The opaque text of a subscription's cursors on several partitions: a version, a checksum of the
- * cluster, output and subscription, and each partition with its cursor and its last known child, in
- * Base64.
+ * cluster, output and subscription, and each partition with its cursor and its last known child,
+ * and the timeline, in Base64. It has the positions of {@link EmitSequences}.
  */
 final class CursorToken {
   /** Version 1 predates splits, and has no children. */
@@ -31,11 +36,13 @@ final class CursorToken {
    */
   record Position(Cursor cursor, int lastChildId) {}
 
+  private final Placement placement;
   private final int scopeChecksum;
 
-  CursorToken(UUID clusterId, String output, String subscription) {
+  CursorToken(Placement placement, String output, String subscription) {
+    this.placement = placement;
     CRC32C checksum = new CRC32C();
-    checksum.update((clusterId + "/" + output + "/" + subscription).getBytes(UTF_8));
+    checksum.update((placement.clusterId() + "/" + output + "/" + subscription).getBytes(UTF_8));
     scopeChecksum = (int) checksum.getValue();
   }
 
@@ -47,15 +54,23 @@ final class CursorToken {
             writer
                 .writeVarint(partition)
                 .writeVarint(position.cursor().epoch())
-                .writeVarint(position.cursor().sequence())
+                .writeVarint(
+                    EmitSequences.toPosition(
+                        position.cursor().sequence(), position.cursor().historyId()))
                 .writeLong(position.cursor().historyId())
                 .writeVarint(position.lastChildId()));
+    writer.writeLong(placement.timelineId());
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }
 
-  /** Throws {@link IllegalArgumentException} unless {@code token} belongs to this subscription. */
+  /**
+   * Returns the positions of {@code token}, with the children that it has not seen yet.
+   *
+   * @throws IllegalArgumentException unless it belongs to this subscription
+   */
   SortedMap<Integer, Position> decodePositions(String token) {
     SortedMap<Integer, Position> positions = new TreeMap<>();
+    long timelineId = Placement.FOUNDING_TIMELINE_ID;
     try {
       ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(token));
       long version = reader.readVarint();
@@ -67,6 +82,7 @@ final class CursorToken {
                   new Cursor(reader.readVarint(), reader.readVarint(), reader.readLong()),
                   version == 1 ? 0 : reader.readVarintAsInt()));
         }
+        timelineId = reader.hasRemaining() ? reader.readLong() : timelineId;
       }
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
@@ -76,14 +92,54 @@ final class CursorToken {
       throw new IllegalArgumentException(
           "the cursor was not issued for this cluster, output and subscription");
     }
+    if (timelineId < placement.timelineId()) {
+      removeUndoneSplits(positions, Placement.getRecoveryId(timelineId));
+    }
+    for (int partition : positions.keySet()) {
+      if (placement.findPartitionById(partition) == null) {
+        throw new Problem(
+            ProblemType.UNAVAILABLE,
+            "the cursor has partition %d, which this node does not know yet; retry"
+                .formatted(partition));
+      }
+    }
+    addChildren(positions);
     return positions;
+  }
+
+  /**
+   * Adapts the positions of an earlier timeline, which began with {@code recoveryId}. Later splits
+   * reuse the ids of those that a recovery or a restore has undone.
+   */
+  private void removeUndoneSplits(Map<Integer, Position> positions, int recoveryId) {
+    List<Integer> undoneIds =
+        positions.keySet().stream().filter(id -> placement.findPartitionById(id) == null).toList();
+    if (undoneIds.size() == positions.size()
+        || undoneIds.stream()
+            .anyMatch(id -> requireNonNull(positions.get(id)).cursor().sequence() > 0)) {
+      throw new Problem(
+          ProblemType.CONFLICT,
+          "the cursor has partitions %s, whose split a forced recovery or a restore has undone, so their emits are lost; claim without a cursor to resume from the acknowledged one"
+              .formatted(undoneIds));
+    }
+    undoneIds.forEach(positions::remove);
+    positions.replaceAll(
+        (partition, position) ->
+            new Position(
+                position.cursor(),
+                placement.listChildren(partition).stream()
+                    .filter(child -> requireNonNull(child.origin()).recoveryId() <= recoveryId)
+                    .mapToInt(Placement.Partition::id)
+                    .filter(id -> id <= position.lastChildId())
+                    .max()
+                    .orElse(0)));
   }
 
   /**
    * Adds the children of {@code placement} that {@code positions} have not seen. A child has
    * inherited its parent's claims, so it is read from its start under the parent's epoch.
    */
-  static void addChildren(SortedMap<Integer, Position> positions, Placement placement) {
+  private void addChildren(SortedMap<Integer, Position> positions) {
     // A child has a higher id than its parent and than its older siblings.
     for (Placement.Partition child :
         placement.partitions().stream()

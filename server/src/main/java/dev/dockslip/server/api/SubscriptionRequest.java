@@ -72,7 +72,7 @@ final class SubscriptionRequest {
             .getClient()
             .getManualConsumer(output, subscription)
             .withAssignedPartitions(_ -> true);
-    token = new CursorToken(placement.clusterId(), output.name(), subscription);
+    token = new CursorToken(placement, output.name(), subscription);
   }
 
   /** Fences earlier consumers, and continues from the body's cursor or the acknowledged one. */
@@ -204,15 +204,6 @@ final class SubscriptionRequest {
 
   private SortedMap<Integer, Cursor> decodeCursors(String cursor) {
     positions = token.decodePositions(cursor);
-    for (int partition : positions.keySet()) {
-      if (placement.findPartitionById(partition) == null) {
-        throw new Problem(
-            ProblemType.UNAVAILABLE,
-            "the cursor has partition %d, which this node does not know. Retry if a split has just created it; after a restore, claim without a cursor"
-                .formatted(partition));
-      }
-    }
-    CursorToken.addChildren(positions, placement);
     SortedMap<Integer, Cursor> cursors = new TreeMap<>();
     positions.forEach((partition, position) -> cursors.put(partition, position.cursor()));
     return cursors;

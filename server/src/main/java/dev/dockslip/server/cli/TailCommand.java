@@ -5,6 +5,7 @@ import dev.dockslip.api.Output;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.EmitPage;
 import dev.dockslip.client.Emitted;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.journal.PayloadJson;
 import java.time.Duration;
@@ -42,8 +43,8 @@ final class TailCommand extends AdminCommand {
       long invocationId,
       JsonNode value) {}
 
-  /** {@code lastSequence} ends the previous page, or is {@link #END_OF_OUTPUT} if there is none. */
-  private record Read(int partition, long lastSequence, CompletableFuture<EmitPage<byte[]>> page) {}
+  /** {@code lastPosition} ends the previous page, or is {@link #END_OF_OUTPUT} if there is none. */
+  private record Read(int partition, long lastPosition, CompletableFuture<EmitPage<byte[]>> page) {}
 
   @Parameters(paramLabel = "OUTPUT", description = "The output's name, or dead-letters.")
   String outputName = "";
@@ -87,7 +88,7 @@ final class TailCommand extends AdminCommand {
       Read read =
           new Read(
               partition.id(),
-              /* lastSequence= */ END_OF_OUTPUT,
+              /* lastPosition= */ END_OF_OUTPUT,
               client.peekEmits(source, partition.id(), afterSequence, Duration.ZERO));
       startedIds.add(partition.id());
       if (readsFromStart && partition.origin() != null) {
@@ -103,12 +104,17 @@ final class TailCommand extends AdminCommand {
       enqueueWhenDone(
           new Read(
               read.partition(),
-              page.getLastSequence(),
+              EmitSequences.toPosition(page.getLastSequence(), page.historyId()),
               client.peekNextEmits(source, read.partition(), page, MAX_WAIT)));
-      if (page.previousSequence() > read.lastSequence()) {
+      long missedCount =
+          EmitSequences.toPosition(page.previousSequence(), page.historyId()) - read.lastPosition();
+      if (missedCount > 0) {
         output.printProgress(
             "warning: emits %d to %d of partition %d were acknowledged and deleted before they could be printed"
-                .formatted(read.lastSequence() + 1, page.previousSequence(), read.partition()));
+                .formatted(
+                    page.previousSequence() - missedCount + 1,
+                    page.previousSequence(),
+                    read.partition()));
       }
       page.emits().stream()
           .filter(emit -> key == null || key.equals(emit.key()))
@@ -147,7 +153,7 @@ final class TailCommand extends AdminCommand {
             child.id(),
             new Read(
                 child.id(),
-                /* lastSequence= */ 0,
+                /* lastPosition= */ 0,
                 client.peekEmits(source, child.id(), /* afterSequence= */ 0, Duration.ZERO)));
       }
       Read read = heldReads.get(child.id());

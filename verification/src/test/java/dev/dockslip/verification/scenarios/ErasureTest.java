@@ -51,10 +51,7 @@ final class ErasureTest extends ErasureScenario {
         .isNotEmpty()
         .allMatch(problem -> problem.contains("misses erasure.deadline"));
     runFor(DEADLINE.dividedBy(4));
-    getArchive()
-        .deleteObjects(
-            ArchiveExpiry.listExpiredObjects(
-                getArchive(), getTrueTime().minusSeconds(2), Runnable::run, Runnable::run));
+    expireArchive();
     assertThat(findMarkedObjects()).isEmpty();
     assertThat(
             ArchiveVerifier.verifyArchive(getArchive(), getTrueTime(), Runnable::run, Runnable::run)
@@ -239,6 +236,19 @@ final class ErasureTest extends ErasureScenario {
   }
 
   @Test
+  void timerNameThatManyErasedKeysHaveSharedLeavesTheArchive() throws IOException {
+    partitionCount = 1;
+    startCluster();
+    processEvents(OTHER_KEYS, MARKER);
+
+    eraseKeys(OTHER_KEYS);
+
+    runFor(DEADLINE);
+    expireArchive();
+    assertThat(findMarkedObjects()).isEmpty();
+  }
+
+  @Test
   void isRefusedWithoutADeadline() {
     nodeSettings = nodeSettings.withErasureDeadline(null);
     startCluster();
@@ -247,5 +257,12 @@ final class ErasureTest extends ErasureScenario {
     assertThatThrownBy(this::eraseKey).hasMessageContaining("erasure.deadline is missing");
 
     assertThat(readCount(KEY)).isEqualTo(1);
+  }
+
+  private void expireArchive() throws IOException {
+    getArchive()
+        .deleteObjects(
+            ArchiveExpiry.listExpiredObjects(
+                getArchive(), getTrueTime().minusSeconds(2), Runnable::run, Runnable::run));
   }
 }

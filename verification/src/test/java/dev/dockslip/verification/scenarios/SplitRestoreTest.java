@@ -100,6 +100,36 @@ final class SplitRestoreTest extends ArchiveScenario {
     assertThat(readCount(receiver)).isEqualTo(1);
   }
 
+  @Test
+  void recoveryOfARestoredClusterWaitsForAChildsOnlyCopy() throws IOException {
+    partitionCount = 2;
+    startCluster();
+    long firstHash = SplitScenario.MIDDLE_HASH + SplitScenario.MIDDLE_HASH / 2;
+    String key = SplitScenario.findKey("key", firstHash, Long.MAX_VALUE);
+    processEvent(key, "");
+    runFor(Duration.ofSeconds(10));
+    awaitResult(client.getClusterAdmin().startSplit(firstHash));
+    runFor(Duration.ofSeconds(20));
+    destroyCluster(/* nodeCount= */ 2);
+    // The child is on node 1, and its parent on node 2.
+    cluster = cluster.createSuccessor(/* nodeCount= */ 2, /* replicaCount= */ 1);
+    long timelineId = savePlan(RestoreTarget.LATEST).timelineId();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.restoreStorage(timelineId);
+    }
+    startRestoredNodes();
+    enableCalls();
+    runFor(Duration.ofSeconds(10));
+    SimulatedNode childNode = cluster.getNodes().getFirst();
+    childNode.losePower();
+
+    var _ = createOperator(childNode.getId()).ignoreArchive().recover();
+    runFor(Duration.ofSeconds(10));
+    childNode.start();
+
+    assertThat(readCount(key)).isEqualTo(1);
+  }
+
   /** Splits partition 1, and returns a key of the child. An event names a message's receiver. */
   private String splitDuringStoreOutage() {
     partitionCount = 2;

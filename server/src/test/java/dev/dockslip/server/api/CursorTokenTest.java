@@ -1,0 +1,80 @@
+package dev.dockslip.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dockslip.client.Cursor;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.server.http.Problem;
+import dev.dockslip.server.http.ProblemType;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A cursor with a child that the node lacks: its split is either very new, or undone. */
+final class CursorTokenTest {
+  private static final int RECOVERY_ID = 1_800_000_000;
+  private static final Placement FOUNDED =
+      Placement.createUniform(
+          new UUID(1, 2),
+          List.of(new Placement.Member(1, "127.0.0.1:1", "127.0.0.1:2")),
+          /* partitionCount= */ 1,
+          /* replicaCount= */ 1);
+  private static final Placement RESTORED =
+      new Placement(
+          FOUNDED.clusterId(),
+          (long) RECOVERY_ID << Integer.SIZE,
+          FOUNDED.version(),
+          FOUNDED.formatVersion(),
+          FOUNDED.members(),
+          FOUNDED.partitions(),
+          FOUNDED.controlGroup());
+
+  @Test
+  void childOfTheSameTimelineIsRetried() {
+    assertRefused(RESTORED, encodeToken(RESTORED, /* childSequence= */ 3), ProblemType.UNAVAILABLE);
+  }
+
+  @Test
+  void undoneChildWithReadEmitsIsAConflict() {
+    assertRefused(RESTORED, encodeToken(FOUNDED, /* childSequence= */ 3), ProblemType.CONFLICT);
+  }
+
+  @Test
+  void undoneChildWithoutReadEmitsHidesNoLaterChild() {
+    String text = encodeToken(FOUNDED, /* childSequence= */ 0);
+    Placement split =
+        RESTORED.addPartitions(
+            List.of(
+                new Placement.Partition(1, 1L << 62, List.of(1))
+                    .withOrigin(new Placement.Origin(0, RECOVERY_ID, /* pending= */ false))));
+
+    assertThat(createToken(RESTORED).decodePositions(text)).containsOnlyKeys(0);
+    assertThat(createToken(split).decodePositions(text)).containsOnlyKeys(0, 1);
+  }
+
+  private static void assertRefused(Placement placement, String text, ProblemType expectedType) {
+    assertThatThrownBy(() -> createToken(placement).decodePositions(text))
+        .isInstanceOfSatisfying(
+            Problem.class, problem -> assertThat(problem.getType()).isEqualTo(expectedType));
+  }
+
+  /** Returns a cursor on partition 0 and its child 2. */
+  private static String encodeToken(Placement placement, long childSequence) {
+    return createToken(placement)
+        .encodePositions(
+            new TreeMap<>(
+                Map.of(
+                    0,
+                    new CursorToken.Position(new Cursor(1, 5, 7), /* lastChildId= */ 2),
+                    2,
+                    new CursorToken.Position(
+                        new Cursor(1, childSequence, 9), /* lastChildId= */ 0))));
+  }
+
+  private static CursorToken createToken(Placement placement) {
+    return new CursorToken(placement, "updates", "reporting");
+  }
+}
