@@ -244,6 +244,7 @@ public final class KeyErasures {
     journal.getBacklogSamples().eraseOwner(keyId);
     deleteRequest(request);
     if (ownsKey(keyId) && !requestCountsByKey.containsKey(keyId)) {
+      idempotencyKeys.getErasedRows().putLastCommandId(keyId, request.commandId());
       // Inputs that have arrived since their phase create the key again.
       KeyRow row = keys.load(keyId);
       row.isPausedUntilCommand = false;

@@ -18,13 +18,16 @@ public final class Purges {
   private final KeyTypePurge keyTypes;
   private final DeadLetters deadLetters;
   private final Streams streams;
+  private final KeyErasures erasures;
 
   public Purges(
       LeaderContext context,
       InboxPurge inboxes,
       KeyTypePurge keyTypes,
       DeadLetters deadLetters,
-      Streams streams) {
+      Streams streams,
+      KeyErasures erasures) {
+    this.erasures = erasures;
     this.context = context;
     this.inboxes = inboxes;
     this.keyTypes = keyTypes;
@@ -39,8 +42,9 @@ public final class Purges {
         switch (request) {
           case Request.PurgeInbox purge -> {
             RequestException.validate(() -> context.checkKey(purge.keyType(), purge.key()));
-            yield inboxes.purgeInbox(
-                new KeyId(purge.keyType(), purge.key()), purge.commandId(), cursor, page);
+            KeyId keyId = new KeyId(purge.keyType(), purge.key());
+            erasures.checkNotErasing(keyId);
+            yield inboxes.purgeInbox(keyId, purge.commandId(), cursor, page);
           }
           case Request.PurgeKeyType purge -> {
             if (cursor == null) {

@@ -40,6 +40,19 @@ public final class ErasedIdempotencyRows {
         RowWriter.EMPTY_VALUE);
   }
 
+  /**
+   * Makes an erasure the key's last command, so that no delayed command applies to a later life of
+   * the key. It must follow {@link #eraseRows}.
+   */
+  public void putLastCommandId(KeyId keyId, long commandId) {
+    IdempotencyTable.initializeFirstDay(journal);
+    putRow(
+        IdempotencyTable.getToday(journal),
+        keyId,
+        IdempotencyTable.COMMAND_PRODUCER_ID,
+        new ByteWriter().writeLong(commandId).toByteArray());
+  }
+
   /** Replaces a page of the key's rows. Returns whether only those of waiting events are left. */
   public boolean eraseRows(KeyId keyId, PurgePage page) {
     long firstDay = journal.getHeader().firstIdempotencyDay;

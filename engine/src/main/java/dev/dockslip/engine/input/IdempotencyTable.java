@@ -40,7 +40,7 @@ public final class IdempotencyTable implements InputOutcomes {
   static final String PRODUCER_PREFIX = "i";
 
   /** Replaces the producer id in the row key of a command's id. No event has it. */
-  private static final String COMMAND_PRODUCER_ID = "";
+  static final String COMMAND_PRODUCER_ID = "";
 
   /** Precedes the id of a redrive or discard, in place of the producer id. No event has it. */
   private static final String LETTER_COMMAND_PREFIX = "d";
@@ -181,7 +181,7 @@ public final class IdempotencyTable implements InputOutcomes {
     }
   }
 
-  /** Returns the id of the last command that paused or resumed {@code key}, or 0. */
+  /** Returns the id of the last command that paused, resumed or erased {@code key}, or 0. */
   public long findLastCommandId(KeyRow key) {
     byte[] value = findRow(key, COMMAND_PRODUCER_ID);
     return value == null ? 0 : new ByteReader(value).readLong();

@@ -207,7 +207,7 @@ public final class PartitionProcessor {
             new KeyCommands(
                 keys, runQueue, recorder, calls.results(), deadLetters, idempotencyKeys),
             calls,
-            new Purges(context, inboxPurge, keyTypePurge, deadLetters, streams),
+            new Purges(context, inboxPurge, keyTypePurge, deadLetters, streams, erasures),
             new KeyScans(context, keys),
             broadcasts,
             erasures,

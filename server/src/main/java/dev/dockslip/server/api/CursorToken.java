@@ -78,9 +78,7 @@ final class CursorToken {
         for (long count = reader.readVarint(); count > 0; count--) {
           positions.put(
               (int) reader.readVarint(),
-              new Position(
-                  new Cursor(reader.readVarint(), reader.readVarint(), reader.readLong()),
-                  version == 1 ? 0 : reader.readVarintAsInt()));
+              new Position(readCursor(reader), version == 1 ? 0 : reader.readVarintAsInt()));
         }
         timelineId = reader.hasRemaining() ? reader.readLong() : timelineId;
       }
@@ -154,5 +152,12 @@ final class CursorToken {
             new Position(new Cursor(parent.cursor().epoch(), 0, 0), /* lastChildId= */ 0));
       }
     }
+  }
+
+  private static Cursor readCursor(ByteReader reader) {
+    long epoch = reader.readVarint();
+    long position = reader.readVarint();
+    long historyId = reader.readLong();
+    return new Cursor(epoch, EmitSequences.toSequence(position, historyId), historyId);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.Cursor;
+import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
@@ -53,6 +54,19 @@ final class CursorTokenTest {
 
     assertThat(createToken(RESTORED).decodePositions(text)).containsOnlyKeys(0);
     assertThat(createToken(split).decodePositions(text)).containsOnlyKeys(0, 1);
+  }
+
+  @Test
+  void cursorKeepsASequenceOfARestoresRange() {
+    long historyId =
+        EmitSequences.createHistoryId(
+            /* randomId= */ 7, /* previousId= */ 0, /* lastPosition= */ 4, RECOVERY_ID);
+    Cursor cursor = new Cursor(1, EmitSequences.toSequence(5, historyId), historyId);
+    var positions =
+        new TreeMap<>(Map.of(0, new CursorToken.Position(cursor, /* lastChildId= */ 0)));
+    CursorToken token = createToken(RESTORED);
+
+    assertThat(token.decodePositions(token.encodePositions(positions))).isEqualTo(positions);
   }
 
   private static void assertRefused(Placement placement, String text, ProblemType expectedType) {

@@ -12,6 +12,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.io.IOException;
@@ -249,6 +250,30 @@ final class ErasureTest extends ErasureScenario {
   }
 
   @Test
+  void delayedPurgeDeletesNoInputOfTheKeysLaterLife() {
+    partitionCount = 1;
+    eventHandler =
+        (_, event) -> {
+          throw new IllegalStateException(event);
+        };
+    startCluster();
+    pauseKeyWithWaitingInput();
+    Request.PurgeInbox start =
+        new Request.PurgeInbox(0, ITEMS.name(), KEY, /* commandId= */ 7, new byte[0]);
+    byte[] token = connectToLeader().exchangeRequest(start, Response.Purged.class).nextPageToken();
+    eraseKey();
+    pauseKeyWithWaitingInput();
+
+    connectToLeader()
+        .assertRefused(
+            new Request.PurgeInbox(0, ITEMS.name(), KEY, start.commandId(), token),
+            ErrorCode.CONFLICT,
+            "has interrupted the purge");
+
+    assertThat(readKey(KEY).inboxSize()).isEqualTo(1);
+  }
+
+  @Test
   void isRefusedWithoutADeadline() {
     nodeSettings = nodeSettings.withErasureDeadline(null);
     startCluster();
@@ -264,5 +289,12 @@ final class ErasureTest extends ErasureScenario {
         .deleteObjects(
             ArchiveExpiry.listExpiredObjects(
                 getArchive(), getTrueTime().minusSeconds(2), Runnable::run, Runnable::run));
+  }
+
+  private void pauseKeyWithWaitingInput() {
+    var _ = submitEvent(KEY, "fails");
+    waitUntilPaused(KEY);
+    var _ = submitEvent(KEY, "waits");
+    pollUntil("the event is accepted", () -> readKey(KEY).inboxSize() == 1);
   }
 }
