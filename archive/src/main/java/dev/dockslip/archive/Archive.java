@@ -251,12 +251,12 @@ public final class Archive {
 
   /** Lists what unfinished writes have left, such as those of a killed node. */
   public List<String> listIncompleteUploads() throws IOException {
-    return listNamesBelow(clusterId + "/", store::listIncompleteUploads);
+    return listNamesBelow(getDirectory(), store::listIncompleteUploads);
   }
 
   /** Describes each file that has been renamed or copied from a node's object. None is read. */
   public List<String> describeRenamedObjects() throws IOException {
-    return listObjectsBelow(clusterId + "/").stream()
+    return listObjectsBelow(getDirectory()).stream()
         .filter(name -> Names.isRenamed(name.substring(name.lastIndexOf('/') + 1)))
         .map(name -> String.valueOf(Names.createForeignNameException(name).getMessage()))
         .toList();
@@ -288,6 +288,10 @@ public final class Archive {
     return store;
   }
 
+  String getDirectory() {
+    return clusterId + "/";
+  }
+
   List<String> listObjectsBelow(String directory) throws IOException {
     return listNamesBelow(directory, child -> store.listObjects(child, "", Integer.MAX_VALUE));
   }
@@ -314,7 +318,7 @@ public final class Archive {
 
   /** Only a timeline or a plan starts an archive, so an empty mount point gets no other object. */
   void putObject(String name, byte[] contents) throws IOException {
-    String directory = clusterId + "/";
+    String directory = getDirectory();
     if (name.startsWith(directory + TIMELINES) || name.startsWith(directory + PLANS)) {
       store.putObject(name, contents);
     } else {

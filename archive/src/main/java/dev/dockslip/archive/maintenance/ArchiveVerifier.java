@@ -5,6 +5,7 @@ import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.ErasureLedger;
+import dev.dockslip.archive.RetainedErasures;
 import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.restore.PartitionPlan;
@@ -68,6 +69,9 @@ public final class ArchiveVerifier {
     }
     for (long timelineId : archive.listTimelineIds()) {
       verifier.verifyTimeline(timelineId);
+    }
+    if (minErasureTime.isAfter(Instant.MIN)) {
+      verifier.verifyVersions();
     }
     verifier.runCheck(
         () -> {
@@ -148,6 +152,14 @@ public final class ArchiveVerifier {
             "%s still has a key that was erased at %s, which misses erasure.deadline; run 'dockslip backup expire' with fewer days"
                 .formatted(stream, item.time()));
       }
+    }
+  }
+
+  private void verifyVersions() throws IOException {
+    for (String name : RetainedErasures.listNamesBefore(archive, minErasureTime)) {
+      problems.add(
+          "the bucket still has a noncurrent version of %s, and so of erased data, which misses erasure.deadline; add a lifecycle rule that expires noncurrent versions"
+              .formatted(name));
     }
   }
 

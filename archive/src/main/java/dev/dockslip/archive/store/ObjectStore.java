@@ -47,6 +47,14 @@ public interface ObjectStore extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * Lists the full names of the deleted or replaced objects, anywhere below {@code directory}, of
+   * which the store still keeps a version.
+   */
+  default List<String> listRetainedVersions(String directory) throws IOException {
+    return List.of();
+  }
+
   @Override
   default void close() {}
 }

@@ -25,6 +25,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -69,6 +70,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   private static final int MAX_PAGE_SIZE = 1000;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int NOT_IMPLEMENTED = 501;
 
   private final Settings settings;
   private final Duration attemptTimeout;
@@ -172,6 +174,32 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<String> listRetainedVersions(String directory) throws IOException {
+    ListObjectVersionsRequest request =
+        ListObjectVersionsRequest.builder()
+            .bucket(settings.bucket())
+            .prefix(settings.prefix() + directory)
+            .build();
+    try {
+      return callStore(
+          "list the versions of",
+          directory,
+          s3 ->
+              s3.listObjectVersionsPaginator(request).versions().stream()
+                  .filter(version -> Boolean.FALSE.equals(version.isLatest()))
+                  .map(version -> version.key().substring(settings.prefix().length()))
+                  .distinct()
+                  .toList());
+    } catch (IOException exception) {
+      if (exception.getCause() instanceof S3Exception cause
+          && cause.statusCode() == NOT_IMPLEMENTED) {
+        return List.of();
+      }
+      throw exception;
+    }
+  }
+
+  @Override
   public synchronized void close() {
     if (client != null) {
       client.close();
@@ -183,11 +211,11 @@ public final class S3ObjectStore implements ObjectStore {
     return "s3://" + settings.bucket() + "/" + settings.prefix();
   }
 
-  /** The SDK takes any body with status 200, such as a proxy's HTML, for an empty listing. */
+  /** The SDK would take such a page for the last one. */
   private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
     String token = page.nextContinuationToken();
-    if (page.isTruncated() == null || (page.isTruncated() && (token == null || token.isEmpty()))) {
-      throw SdkClientException.create("the response is not a complete ListObjectsV2 result");
+    if (Boolean.TRUE.equals(page.isTruncated()) && (token == null || token.isEmpty())) {
+      throw SdkClientException.create("the listing is truncated, but has no continuation token");
     }
     return page;
   }
@@ -246,7 +274,11 @@ public final class S3ObjectStore implements ObjectStore {
                       .expectContinueEnabled(false)
                       .connectionTimeout(CONNECT_TIMEOUT)
                       .socketTimeout(READ_TIMEOUT))
-              .overrideConfiguration(override -> override.apiCallAttemptTimeout(attemptTimeout))
+              .overrideConfiguration(
+                  override ->
+                      override
+                          .apiCallAttemptTimeout(attemptTimeout)
+                          .addExecutionInterceptor(new ListingValidator()))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
       if (settings.endpoint() != null) {

@@ -75,6 +75,9 @@ class RegionLossTest {
     assertThat(
             runCommand("backup", "expire", "--config", file, "--keep-days", "30").expectSuccess())
         .contains("Deleted 0 objects");
+    // The days count from the last upload, because this machine's clock may be fast.
+    assertThat(runCommand("backup", "expire", "--config", file, "--keep-days", "1").expectSuccess())
+        .isEqualTo(runCommand("backup", "expire", "--config", file, "--keep-days", "1").output());
     runCommand("backup", "expire", "--config", file, "--keep-days", "0").expectError("at least 1");
     runCommand("backup", "expire", "--config", file).expectError("--keep-days or --keep-from");
   }

@@ -28,7 +28,14 @@ class ArchiveSettingsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"https://bucket.example.com", "s3://", "s3:/bucket", "s3://bucket//a", "file:a"})
+      strings = {
+        "https://bucket.example.com",
+        "s3://",
+        "s3:/bucket",
+        "s3://bucket//a",
+        "file:a",
+        "s3://bucket--usw2-az1--x-s3"
+      })
   void otherUriIsRefused(String uri) {
     assertThatThrownBy(() -> parseSettings(Map.of("archive.uri", uri)))
         .hasMessageStartingWith("setting archive.uri = " + uri);

@@ -2,14 +2,17 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.Application;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.Segment;
 import dev.dockslip.archive.SegmentHeader;
 import dev.dockslip.archive.SegmentRange;
+import dev.dockslip.archive.restore.ActiveVersions;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.replication.PartitionStatus;
+import dev.dockslip.protocol.Deployment;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -199,6 +202,42 @@ class ArchiveUploadTest extends ArchiveScenario {
     store.getObjects().putAll(objects);
 
     assertWholeLogIsArchived();
+  }
+
+  @Test
+  void deploymentDuringAnAbsenceOfTheVolumeIsRecordedAfterIt() throws IOException {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
+    store.getObjects().clear();
+    String version = Application.DEFAULT_VERSION;
+    awaitResult(
+        client
+            .getClusterAdmin()
+            .getDeploymentAdmin()
+            .setDeployment(new Deployment(1, version, "", List.of(), List.of())));
+    runFor(Duration.ofSeconds(5));
+
+    store.getObjects().clear();
+    store.getObjects().putAll(objects);
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(ActiveVersions.findVersion(getArchive(), 0)).isEqualTo(version);
+  }
+
+  @Test
+  void requestWithoutAnAnswerIsReported() {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    store.setMaxLatencyMillis(Duration.ofDays(1).toMillis());
+
+    pollUntil(
+        "the stall is reported",
+        () -> {
+          processEvent("key", "event");
+          runFor(Duration.ofSeconds(1));
+          return readArchiveStatus().problem().contains("the store has not answered for");
+        });
   }
 
   @Test
