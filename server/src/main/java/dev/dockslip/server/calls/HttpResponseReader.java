@@ -6,15 +6,13 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.JsonRedaction;
+import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.protocol.Limits;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.DateFormatter;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -26,20 +24,24 @@ import org.jspecify.annotations.Nullable;
  * fit: it adds a {@code Content-Length}, which hides that a body was close-delimited.
  */
 final class HttpResponseReader {
-  private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,9}");
   private static final Pattern KEEP_ALIVE_TIMEOUT =
       Pattern.compile("timeout\\s*=\\s*\"?([0-9]{1,9})", Pattern.CASE_INSENSITIVE);
   private static final Set<Integer> STATUSES_WITHOUT_BODY = Set.of(204, 205, 304);
 
   private final HttpResponse head;
+  private final long retryAfterMillis;
   private final ResponseClassifier classifier;
   private final Set<String> redactedProperties;
   private final @Nullable RestRequest request;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
   HttpResponseReader(
-      HttpResponse head, ServiceEndpoint.Http endpoint, @Nullable RestRequest request) {
+      HttpResponse head,
+      ServiceEndpoint.Http endpoint,
+      @Nullable RestRequest request,
+      ResponseReceiver receiver) {
     this.head = head;
+    retryAfterMillis = RetryAfter.parseMillis(head.headers(), receiver::findTimeMillis);
     classifier = endpoint.classifier();
     redactedProperties = endpoint.redactedProperties();
     this.request = request;
@@ -80,7 +82,7 @@ final class HttpResponseReader {
                   redactedProperties),
               request);
       return isEndVerified() || classifier.isBodyComplete(response)
-          ? AttemptResult.classifyHttpResponse(classifier, response, parseRetryAfterMillis())
+          ? AttemptResult.classifyHttpResponse(classifier, response, retryAfterMillis)
           : classifyHead(
               "the body may be truncated, because the connection closed after "
                   + body.size()
@@ -106,10 +108,9 @@ final class HttpResponseReader {
         case NOT_PROCESSED, REFUSED_IF_REPEATED, CONFLICT, UNKNOWN ->
             verdict != ResponseClassifier.Verdict.UNKNOWN
                     && classifier.classify(response) == verdict
-                ? AttemptResult.classifyHttpResponse(
-                    _ -> verdict, response, parseRetryAfterMillis())
-                : new AttemptResult.Ambiguous(description, parseRetryAfterMillis());
-        default -> new AttemptResult.Unusable(description, parseRetryAfterMillis());
+                ? AttemptResult.classifyHttpResponse(_ -> verdict, response, retryAfterMillis)
+                : new AttemptResult.Ambiguous(description, retryAfterMillis);
+        default -> new AttemptResult.Unusable(description, retryAfterMillis);
       };
     } catch (Exception | Error exception) {
       return describeClassifierFailure(exception);
@@ -129,20 +130,6 @@ final class HttpResponseReader {
     return new AttemptResult.Ambiguous(
         "HTTP status %d: the classifier threw %s"
             .formatted(head.status().code(), failure.getClass().getName()),
-        parseRetryAfterMillis());
-  }
-
-  /** Parses seconds or an HTTP date. Returns 0 if the header is absent, malformed or past. */
-  private long parseRetryAfterMillis() {
-    String header = head.headers().get(HttpHeaderNames.RETRY_AFTER);
-    if (header == null) {
-      return 0;
-    }
-    if (DELAY_SECONDS.matcher(header).matches()) {
-      return TimeUnit.SECONDS.toMillis(Long.parseLong(header));
-    }
-    return Optional.ofNullable(DateFormatter.parseHttpDate(header))
-        .map(date -> Math.max(0, date.toInstant().toEpochMilli() - System.currentTimeMillis()))
-        .orElse(0L);
+        retryAfterMillis);
   }
 }

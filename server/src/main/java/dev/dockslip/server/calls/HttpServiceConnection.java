@@ -116,7 +116,8 @@ final class HttpServiceConnection extends SimpleChannelInboundHandler<HttpObject
       response =
           isInterim
               ? null
-              : new HttpResponseReader(head, attempt.endpoint(), attempt.restRequest());
+              : new HttpResponseReader(
+                  head, attempt.endpoint(), attempt.restRequest(), attempt.callback());
       if (head.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
         attempt.onUnauthorized().run();
       }

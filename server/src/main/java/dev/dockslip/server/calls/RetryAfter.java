@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class RetryAfter {
    *
    * @param clusterTimeMillis what a date is relative to if the response has no {@code Date}
    */
-  static long parseMillis(HttpHeaders headers, OptionalLong clusterTimeMillis) {
+  static long parseMillis(HttpHeaders headers, Supplier<OptionalLong> clusterTimeMillis) {
     String header = headers.get(HttpHeaderNames.RETRY_AFTER);
     if (header != null && DELAY_SECONDS.matcher(header).matches()) {
       return TimeUnit.SECONDS.toMillis(Long.parseLong(header));
@@ -30,7 +31,7 @@ final class RetryAfter {
     }
     long timeMillis =
         parseDate(headers.get(HttpHeaderNames.DATE))
-            .orElse(clusterTimeMillis.orElse(retryTime.getAsLong()));
+            .orElseGet(() -> clusterTimeMillis.get().orElse(retryTime.getAsLong()));
     return Math.max(0, retryTime.getAsLong() - timeMillis);
   }
 

@@ -19,11 +19,11 @@ class RetryAfterTest {
   @Test
   void dateIsRelativeToThatOfTheResponse() {
     headers.add("Date", "Mon, 01 Mar 2021 10:00:05 GMT");
-    assertThat(RetryAfter.parseMillis(headers, CLUSTER_TIME)).isEqualTo(4_000);
+    assertThat(RetryAfter.parseMillis(headers, () -> CLUSTER_TIME)).isEqualTo(4_000);
   }
 
   @Test
   void dateOfAResponseWithoutOneIsRelativeToTheMajoritysTime() {
-    assertThat(RetryAfter.parseMillis(headers, CLUSTER_TIME)).isEqualTo(9_000);
+    assertThat(RetryAfter.parseMillis(headers, () -> CLUSTER_TIME)).isEqualTo(9_000);
   }
 }

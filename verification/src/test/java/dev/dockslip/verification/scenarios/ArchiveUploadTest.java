@@ -229,7 +229,7 @@ class ArchiveUploadTest extends ArchiveScenario {
   void requestWithoutAnAnswerIsReported() {
     startCluster();
     runFor(Duration.ofSeconds(3));
-    store.setMaxLatencyMillis(Duration.ofDays(1).toMillis());
+    store.setMaxLatencyMillis((double) Duration.ofDays(1).toMillis());
 
     pollUntil(
         "the stall is reported",

@@ -18,12 +18,14 @@ import dev.dockslip.verification.simulation.checker.Violation;
 import dev.dockslip.verification.simulation.fault.FaultInjector;
 import dev.dockslip.verification.simulation.fault.FaultType;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.recovery.SimulatedOperator;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,6 +116,10 @@ public final class RestoreSimulation {
           plan = restoreCluster(/* time= */ null);
         }
         resumeAndCheck(plan);
+        if (cluster.getNodes().size() == 3 && simulator.drawChance(0.5)) {
+          recoverUntilDisaster();
+          resumeAndCheck(restoreCluster(/* time= */ null));
+        }
       }
     } catch (TimeoutException | IOException failure) {
       history.addViolation(RESTORE_COMPLETES, failure.getMessage() + cluster.describeNodes());
@@ -164,6 +170,37 @@ public final class RestoreSimulation {
     destroyNodes();
   }
 
+  /** Loses a majority, and then all nodes while the recovered timeline uploads its old entries. */
+  private void recoverUntilDisaster() throws TimeoutException {
+    waitUntilArchived();
+    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
+      node.replaceStorage(NodeStorage.createEmpty(simulator));
+      node.start();
+    }
+    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    do {
+      checkDeadline(deadlineNanos, "the recovery is applied");
+      simulator.runFor(POLL_INTERVAL);
+    } while (!new SimulatedOperator(cluster).recover().applied());
+    waitUntil("the recovered timeline has segments", this::hasSegmentsOfLastTimeline);
+    simulator.runFor(Duration.ofNanos(simulator.drawNanos(0.1, 1_000)));
+    simulator.incrementCounter("restore.losses_after_recovery");
+    destroyNodes();
+  }
+
+  private boolean hasSegmentsOfLastTimeline() {
+    Placement placement = cluster.getNodes().getLast().findPlacement().orElseThrow();
+    return placement.partitions().stream()
+        .map(
+            partition ->
+                openArchive().getPartitionDirectory(placement.timelineId(), partition.id()))
+        .allMatch(
+            directory ->
+                store.getObjects().tailMap(directory).keySet().stream()
+                    .takeWhile(name -> name.startsWith(directory))
+                    .anyMatch(name -> name.contains("/log/")));
+  }
+
   private Runnable startStoreFault() {
     double probability = simulator.drawElement(List.of(0.1, 0.5, 1.0));
     store.setFailureProbability(probability);
@@ -180,6 +217,10 @@ public final class RestoreSimulation {
       operator.expireObjects(openArchive(), time == null ? getTime() : time);
     }
     RestorePlan plan = operator.createPlan(openArchive(), time);
+    if (time != null && plan.source().id() != openArchive().findLastTimelineId()) {
+      history.addViolation(
+          RESTORE_COMPLETES, "the timeline that ran at %s is not chosen".formatted(time));
+    }
     history.recordRestore(plan);
     simulator.incrementCounter(
         plan.isComplete() ? "restore.latest_points" : "restore.earlier_points");
@@ -198,6 +239,11 @@ public final class RestoreSimulation {
     cluster = cluster.createSuccessor(nodeCount, Math.min(3, nodeCount));
     // One node may be left empty, and then copies its partitions from the others.
     int emptyNodeId = nodeCount > 1 && simulator.drawChance(0.2) ? 2 : 0;
+    if (nodeCount > 1 && simulator.drawChance(0.3)) {
+      Duration offset = Duration.ofHours(simulator.drawElement(List.of(-1, 1)));
+      simulator.drawElement(cluster.getNodes()).setClockOffset(offset.toNanos());
+      simulator.incrementCounter("restore.starts_with_wrong_clock");
+    }
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.getId() != emptyNodeId) {
         operator.restoreNode(node, plan.timelineId());
@@ -210,6 +256,7 @@ public final class RestoreSimulation {
   private void resumeAndCheck(RestorePlan plan) throws TimeoutException {
     DockslipClient client = connectClient();
     simulator.runFor(POLL_INTERVAL);
+    cluster.getNodes().forEach(node -> node.setClockOffset(0));
     if (plan.isComplete() && simulator.drawChance(0.5)) {
       // Only the texts wait for an operator.
       resendSources();
