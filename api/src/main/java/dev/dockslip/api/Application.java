@@ -1,5 +1,6 @@
 package dev.dockslip.api;
 
+import dev.dockslip.api.rest.RestEnvelope;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
@@ -33,13 +34,18 @@ public record Application(
     this(keyTypes, outputs, services, DEFAULT_VERSION, Map.of());
   }
 
-  /** A key type and its handler. */
+  /**
+   * A key type and its handler.
+   *
+   * @param handlesCallResults whether the application overrides {@link KeyedHandler#onCallResult}
+   */
   public record KeyTypeBinding<E>(
       KeyType<E> keyType,
       KeyedHandler<E> handler,
       FailurePolicy failurePolicy,
       Map<String, Attribute<?>> attributes,
-      Optional<Duration> idleTimeout) {
+      Optional<Duration> idleTimeout,
+      boolean handlesCallResults) {
     private static final Duration MIN_IDLE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MAX_IDLE_TIMEOUT = Duration.ofDays(36_500);
 
@@ -52,6 +58,29 @@ public record Application(
       }
     }
 
+    /** Creates a binding whose {@code handlesCallResults} follows from the handler's class. */
+    public KeyTypeBinding(
+        KeyType<E> keyType,
+        KeyedHandler<E> handler,
+        FailurePolicy failurePolicy,
+        Map<String, Attribute<?>> attributes,
+        Optional<Duration> idleTimeout) {
+      this(
+          keyType, handler, failurePolicy, attributes, idleTimeout, overridesOnCallResult(handler));
+    }
+
+    private static boolean overridesOnCallResult(KeyedHandler<?> handler) {
+      try {
+        return handler
+                .getClass()
+                .getMethod("onCallResult", Context.class, CallResult.class)
+                .getDeclaringClass()
+            != KeyedHandler.class;
+      } catch (NoSuchMethodException exception) {
+        throw new IllegalStateException(exception);
+      }
+    }
+
     /** Creates a binding without attributes, whose keys never expire. */
     public KeyTypeBinding(
         KeyType<E> keyType, KeyedHandler<E> handler, FailurePolicy failurePolicy) {
@@ -59,13 +88,33 @@ public record Application(
     }
   }
 
-  /** Where a service's calls go, and their limits. */
+  /**
+   * Where a service's calls go, and their limits.
+   *
+   * @param isRest whether other operations than that of {@code responseCodec} may share the binding
+   */
   public record ServiceBinding(
-      String name, ServiceEndpoint endpoint, ServicePolicy policy, Codec<?> responseCodec) {
+      String name,
+      ServiceEndpoint endpoint,
+      ServicePolicy policy,
+      Codec<?> responseCodec,
+      boolean isRest) {
+    /** Creates the binding of a service with one operation. */
+    public ServiceBinding(
+        String name, ServiceEndpoint endpoint, ServicePolicy policy, Codec<?> responseCodec) {
+      this(name, endpoint, policy, responseCodec, /* isRest= */ false);
+    }
+
     /** Creates a binding whose responses are text. */
     public ServiceBinding(String name, ServiceEndpoint endpoint, ServicePolicy policy) {
       this(name, endpoint, policy, Codec.utf8());
     }
+  }
+
+  /** Returns whether this version has a handler of {@code keyType} that records call results. */
+  public boolean handlesCallResults(String keyType) {
+    KeyTypeBinding<?> binding = keyTypes.get(keyType);
+    return binding != null && binding.handlesCallResults();
   }
 
   public static Builder builder() {
@@ -162,7 +211,12 @@ public record Application(
           services,
           "service",
           service.name(),
-          new ServiceBinding(service.name(), endpoint, policy, service.responseCodec()));
+          new ServiceBinding(
+              service.name(),
+              endpoint,
+              policy,
+              service.responseCodec(),
+              /* isRest= */ service.requestCodec().equals(RestEnvelope.CODEC)));
     }
 
     public Application build() {

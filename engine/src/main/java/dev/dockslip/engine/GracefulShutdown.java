@@ -67,13 +67,14 @@ public final class GracefulShutdown {
 
   /** Responses that have arrived are finite, so the wait for their commits ends. */
   private boolean isOverdue() {
-    return eventLoop.getNanoTime() - deadlineNanos >= 0 && !callScheduler.hasRecentCommit();
+    return eventLoop.getNanoTime() - deadlineNanos >= 0 && !callScheduler.hasResultProgress();
   }
 
   void tick(long nowNanos, Placement placement) {
     if (!isStarted) {
       return;
     }
+    replication.setCommittingResults(callScheduler.hasUncommittedResult());
     boolean isHandoverComplete = replication.isHandoverComplete();
     peerHandovers.tick(nowNanos, startNanos, placement);
     isComplete = isHandoverComplete && !isAwaitingPeers(nowNanos);

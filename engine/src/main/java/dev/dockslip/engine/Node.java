@@ -142,7 +142,8 @@ public final class Node {
             environment.serviceTransport(),
             environment.random(),
             backgroundBudget,
-            settings.maxBufferBytes());
+            settings.maxBufferBytes(),
+            replication::isDeliveringBacklog);
     archivedIntents = createArchivedIntentGate();
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     recovery = new RecoveryCoordinator(replication, environment);

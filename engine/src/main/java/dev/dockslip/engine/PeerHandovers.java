@@ -26,7 +26,10 @@ final class PeerHandovers {
   /** A position in a peer's messages. */
   private record Position(long arrivalNanos, long pingCount) {}
 
-  /** The sum of the commit indexes of the partitions that a peer leads, and when it changed. */
+  /**
+   * The sum of the commit indexes of the partitions that a peer leads, and when it changed or
+   * further entries were arriving.
+   */
   private record CommitProgress(long indexSum, long changeNanos) {}
 
   private final ReplicationHost replication;
@@ -51,6 +54,9 @@ final class PeerHandovers {
   /** Expires reports during this node's shutdown, which started at {@code startNanos}. */
   void tick(long nowNanos, long startNanos, Placement placement) {
     for (Placement.Member member : placement.members()) {
+      if (replication.isCommittingResults(member.id())) {
+        addReport(member.id(), nowNanos);
+      }
       InboundProgress progress = replication.findInboundProgress(member.id());
       if (progress != null && nowNanos - startNanos <= progress.delayNanos()) {
         startPositionsByPeer.put(member.id(), new Position(nowNanos, progress.pingCount()));
@@ -89,9 +95,14 @@ final class PeerHandovers {
             .mapToLong(PartitionStatus::commitIndex)
             .sum();
     CommitProgress previous = commitProgressByPeer.get(peerId);
-    if (previous == null || previous.indexSum() != indexSum) {
+    if (previous == null || previous.indexSum() != indexSum || isReceivingBacklog(peerId)) {
       commitProgressByPeer.put(peerId, new CommitProgress(indexSum, nowNanos));
     }
+  }
+
+  private boolean isReceivingBacklog(int peerId) {
+    InboundProgress progress = replication.findInboundProgress(peerId);
+    return progress != null && progress.isReceivingBacklog();
   }
 
   private void removeExpiredPositions(Map<Integer, Position> positionsByPeer, long nowNanos) {

@@ -36,9 +36,12 @@ record PeerMessages(
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
   void handleMessage(int peerId, byte[] bytes) {
     Frame frame = FrameCodec.decode(bytes);
-    if (frame.message() instanceof Request.Produce batch) {
+    if (frame.message() instanceof Request.ToPartition request
+        && (request instanceof Request.Produce || request instanceof Request.GetLoss)) {
       partitions.routeRequest(
-          new Caller(new PeerSession(replication, peerId), frame.requestId()), batch, bytes.length);
+          new Caller(new PeerSession(replication, peerId), frame.requestId()),
+          request,
+          bytes.length);
     } else if (frame.message() instanceof Response.ShortageReport report) {
       shortages.onReport(peerId, report.shortage());
     } else if (frame.message() instanceof Response.HandoverPending) {

@@ -136,7 +136,8 @@ final class VirtualNode {
             this::queueAttempt,
             new SplittableRandom(0),
             backgroundBudget,
-            settings.maxBufferBytes());
+            settings.maxBufferBytes(),
+            /* isDeliveringBacklog= */ () -> false);
 
     InvocationEnvironment invocations =
         new InvocationEnvironment(PLACEMENT.clusterId(), application, previews);

@@ -50,6 +50,10 @@ final class Classes {
 
   private Classes() {}
 
+  static void clearTypeCache() {
+    TYPES.clearCache();
+  }
+
   /** Returns whether {@code type} has equality, and only final fields that a constructor takes. */
   static boolean isRecordLike(Class<?> type) {
     return IS_RECORD_LIKE.get(type);

@@ -58,6 +58,11 @@ final class Format1Requests {
 
   private Format1Requests() {}
 
+  static void clearCaches() {
+    MAPPER.clearCaches();
+    ORDER_PRESERVING_MAPPER.clearCaches();
+  }
+
   /** Returns whether {@code bytes} hold {@code request}, with sets and maps in any order. */
   static boolean matchesRequest(Class<?> type, Object request, byte[] bytes) {
     try {

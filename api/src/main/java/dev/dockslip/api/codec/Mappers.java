@@ -86,6 +86,10 @@ final class Mappers {
         new Variant(usage, options), unused -> createMapper(usage, options));
   }
 
+  static void clearCaches() {
+    MAPPERS.values().forEach(ObjectMapper::clearCaches);
+  }
+
   /** Returns the mapper that writes emits, replies and HTTP requests. */
   static ObjectMapper getOutputMapper() {
     return getMapper(Usage.OUTPUT, Set.of());

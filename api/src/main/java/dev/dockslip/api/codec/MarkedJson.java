@@ -10,7 +10,6 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -104,26 +103,6 @@ final class MarkedJson {
       markedNames = origins;
     }
     return markedNames.getOrDefault(propertyName, Origin.FIELD);
-  }
-
-  /** Returns whether {@code otherJson} differs at most in whitespace and the results of getters. */
-  boolean hasSameFields(byte[] otherJson) {
-    ObjectMapper mapper = Mappers.getMapper(Usage.STATE);
-    try (JsonParser own = mapper.createParser(text.getBytes(ISO_8859_1));
-        JsonParser other = mapper.createParser(otherJson)) {
-      for (JsonToken token = own.nextToken(); token != null; token = own.nextToken()) {
-        if (token != other.nextToken() || !own.getString().equals(other.getString())) {
-          return false;
-        }
-        if (token == JsonToken.PROPERTY_NAME && findOrigin(own.currentName()) == Origin.GETTER) {
-          own.nextToken();
-          own.skipChildren();
-          other.nextToken();
-          other.skipChildren();
-        }
-      }
-      return true;
-    }
   }
 
   /** Passes each property's name, and the offset of its opening quote. */

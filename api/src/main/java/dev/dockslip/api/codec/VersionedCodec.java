@@ -80,16 +80,37 @@ public final class VersionedCodec<T> implements Codec<T> {
    * something else. A migration and the results of getters do not count.
    */
   public boolean changesOnRewrite(T value, byte[] stored, int maxBytes) {
+    return !matchRewrite(value, stored, maxBytes, /* allowsOtherFields= */ false);
+  }
+
+  /**
+   * Like {@link #changesOnRewrite}, but neither a field that {@code stored} lacks counts, nor one
+   * that the class of the default codec declares as ignored.
+   */
+  public boolean losesOnRewrite(T value, byte[] stored, int maxBytes) {
+    return !matchRewrite(value, stored, maxBytes, /* allowsOtherFields= */ true);
+  }
+
+  private boolean matchRewrite(T value, byte[] stored, int maxBytes, boolean allowsOtherFields) {
     if (needsMigration(stored)) {
-      return false;
+      return true;
     }
-    if (stateJson == null) {
-      return !Arrays.equals(encode(value), VersionEnvelope.removeMark(stored));
-    } else if (PackedValue.hasLayout(stored)) {
-      return !Arrays.equals(encodeStored(value, maxBytes), stored);
+    byte[] rewritten = encodeStored(value, maxBytes);
+    if (Arrays.equals(rewritten, stored)) {
+      return true;
     }
-    return !new MarkedJson(stateJson.encodeMarked(value))
-        .hasSameFields(VersionEnvelope.parseBytes(unpackValue(stored)).content());
+    byte[] storedContent = VersionEnvelope.parseBytes(unpackValue(stored)).content();
+    byte[] content = VersionEnvelope.parseBytes(unpackValue(rewritten)).content();
+    MarkedJson markers =
+        stateJson == null || PackedValue.hasLayout(rewritten)
+            ? MarkedJson.ofFields("")
+            : new MarkedJson(stateJson.encodeMarked(value));
+    return Arrays.equals(storedContent, content)
+        || new RewriteComparison(
+                name -> markers.findOrigin(name) == MarkedJson.Origin.GETTER,
+                /* allowsNewFields= */ allowsOtherFields,
+                /* allowsDroppedFields= */ allowsOtherFields && stateJson != null)
+            .matchJson(storedContent, content);
   }
 
   /** Returns the codec of the next version. */

@@ -65,6 +65,11 @@ public final class DeclarationCheck {
     this.refusesUnsupported = refusesUnsupported;
   }
 
+  /** Drops the references to the classes that were checked. */
+  public static void clearTypeCache() {
+    TYPES.clearCache();
+  }
+
   /** Throws {@link IllegalArgumentException} with the path of the first unsupported part. */
   public static void checkType(Class<?> type) {
     new DeclarationCheck(true).visitType(TYPES.constructType(type), type.getSimpleName());

@@ -18,6 +18,8 @@ class RewrittenStateTest {
           Codec::json,
           type -> Codec.of(Codec.json(type)::encode, Codec.json(type)::decode));
 
+  record IntValue(int value) {}
+
   record FloatValue(float value) {}
 
   record DoubleValue(double value) {}
@@ -54,6 +56,27 @@ class RewrittenStateTest {
   }
 
   @Test
+  void absentFieldOrWiderNumberLosesNothing() {
+    for (var codecs : CODEC_FACTORIES) {
+      assertThat(losesOnRewrite(codecs, new DoubleValue(1), NamedValue.class)).isFalse();
+      assertThat(losesOnRewrite(codecs, new IntValue(1), DoubleValue.class)).isFalse();
+      assertThat(losesOnRewrite(codecs, new DoubleValue(-118.24368491), FloatValue.class)).isTrue();
+    }
+    assertThat(losesOnRewrite(Codec::json, new NamedValue(1, "a"), DoubleValue.class)).isTrue();
+  }
+
+  @Test
+  void valueThatAnotherVersionHasWrittenWithItsAddedFieldsIsUnchanged() {
+    var later = VersionedCodec.fromCodec(Codec.strictJson(NamedValue.class));
+    var earlier = VersionedCodec.fromCodec(Codec.strictJson(DoubleValue.class));
+    AddedFields fields = new AddedFields();
+    fields.tryDecode("slot", earlier, later.encodeStored(new NamedValue(1, "a"), 1000));
+    byte[] stored = fields.encodeValue("slot", earlier, new DoubleValue(2), type -> false);
+
+    assertThat(later.changesOnRewrite(later.decodeStored(stored), stored, 1000)).isFalse();
+  }
+
+  @Test
   void sameClassKeepsTheState() {
     for (var codecs : CODEC_FACTORIES) {
       Stops stops = new Stops(Set.of("p", "a", "q"), new BigDecimal("1.50"));
@@ -67,6 +90,15 @@ class RewrittenStateTest {
 
     assertThat(changesOnRewrite(Codec::strictJson, value, TimedValue.class)).isFalse();
     assertThat(changesOnRewrite(Codec::strictJson, value, TimedFloat.class)).isTrue();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static boolean losesOnRewrite(
+      Function<Class<Object>, Codec<Object>> codecs, Object value, Class<?> readType) {
+    var writer = VersionedCodec.fromCodec(codecs.apply((Class<Object>) value.getClass()));
+    var reader = VersionedCodec.fromCodec(codecs.apply((Class<Object>) readType));
+    byte[] stored = writer.encodeStored(value, Integer.MAX_VALUE);
+    return reader.losesOnRewrite(reader.decodeStored(stored), stored, Integer.MAX_VALUE);
   }
 
   @SuppressWarnings("unchecked")

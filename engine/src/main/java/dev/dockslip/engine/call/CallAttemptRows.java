@@ -11,6 +11,7 @@ import dev.dockslip.raft.Timeouts;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +27,19 @@ final class CallAttemptRows {
   /** Bounds the handover's row to about 1 MiB. Further calls are treated as after a failover. */
   private static final int MAX_RETRY_STATE_COUNT = 50_000;
 
+  /** The first format version whose handover row has states above its last sequence. */
+  private static final int SPARSE_HANDOVER_FORMAT_VERSION = 5;
+
   private final LeaderContext context;
   private final Journal journal;
 
   /** Earlier leaders created the calls up to this sequence. */
   private final long lastInheritedSequence;
 
-  /** Earlier leaders may have attempted the calls up to this sequence. */
+  /**
+   * Earlier leaders may have attempted any call up to this sequence, but a later one only if it has
+   * a retry state or stored attempts.
+   */
   private final long lastAttemptedSequence;
 
   private final boolean hasHandoverRow;
@@ -76,20 +83,31 @@ final class CallAttemptRows {
    * lastEvictedSequence}. This leader will make no other.
    */
   void recordHandover(Map<Long, PendingCall> calls, long lastEvictedSequence) {
-    long lastSequence =
-        calls.entrySet().stream()
-            .filter(entry -> entry.getValue().getAttemptCount() > 0)
-            .mapToLong(Map.Entry::getKey)
-            .reduce(Math.max(lastAttemptedSequence, lastEvictedSequence), Math::max);
-    ByteWriter row = new ByteWriter().writeVarint(lastSequence);
     long nowNanos = context.host().getNanoTime();
+    boolean isSparse =
+        context.host().getPlacement().formatVersion() >= SPARSE_HANDOVER_FORMAT_VERSION;
     // A call that this leader has not resumed keeps the state that its predecessor has recorded.
-    Map<Long, RetryState> states = new TreeMap<>(retryStates);
-    calls.forEach((sequence, call) -> states.put(sequence, call.getRetryState(nowNanos)));
-    states.entrySet().stream()
-        .filter(entry -> entry.getKey() <= lastSequence)
-        .limit(MAX_RETRY_STATE_COUNT)
-        .forEach(entry -> entry.getValue().writeTo(row.writeVarint(entry.getKey())));
+    NavigableMap<Long, RetryState> states = new TreeMap<>(retryStates);
+    calls.forEach(
+        (sequence, call) -> {
+          if (!isSparse || !call.isUnsent || call.getAttemptCount() > 0) {
+            states.put(sequence, call.getRetryState(nowNanos));
+          }
+        });
+    long lastSequence = lastAttemptedSequence;
+    if (!isSparse) {
+      lastSequence =
+          calls.entrySet().stream()
+              .filter(entry -> entry.getValue().getAttemptCount() > 0)
+              .mapToLong(Map.Entry::getKey)
+              .reduce(Math.max(lastSequence, lastEvictedSequence), Math::max);
+      states.tailMap(lastSequence, /* inclusive= */ false).clear();
+    }
+    while (states.size() > MAX_RETRY_STATE_COUNT) {
+      lastSequence = Math.max(lastSequence, states.pollLastEntry().getKey());
+    }
+    ByteWriter row = new ByteWriter().writeVarint(lastSequence);
+    states.forEach((sequence, state) -> state.writeTo(row.writeVarint(sequence)));
     journal.put(HANDOVER_KEY, row.toByteArray());
   }
 
@@ -108,8 +126,10 @@ final class CallAttemptRows {
   /**
    * Marks {@code call} as at-most-once and as inherited, where those apply. A call with a marker
    * stays at-most-once under an application version whose policy differs.
+   *
+   * @param isReloaded whether this leader has evicted the call, and so knows its stored attempts
    */
-  void configureCall(long sequence, StoredCall storedCall, PendingCall call) {
+  void configureCall(long sequence, StoredCall storedCall, PendingCall call, boolean isReloaded) {
     Application.ServiceBinding current =
         context.application().services().get(storedCall.request().service());
     call.requiresArchivedIntent =
@@ -119,16 +139,20 @@ final class CallAttemptRows {
     if (marker != null || isAtMostOnce(storedCall)) {
       call.markAtMostOnce(new Marker(createMarkerKey(sequence)));
     }
+    RetryState state = retryStates.remove(sequence);
+    boolean hasStoredAttempt = storedCall.attempts().count() > 0;
     boolean mayHaveAttempt =
         storedCall.mayHaveLostAttempt()
             || (marker == null
                 ? sequence <= lastAttemptedSequence
+                    || state != null
+                    || (hasStoredAttempt && sequence <= lastInheritedSequence && !isReloaded)
                 : !Arrays.equals(marker, encodeMarker(/* isSet= */ false)));
-    RetryState state = retryStates.remove(sequence);
+    call.isUnsent = !mayHaveAttempt && !hasStoredAttempt && state == null;
     call.postponeUntil(
         Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));
     Long abandonNanos =
-        mayHaveAttempt ? findAbandonNanos(storedCall, call.isAtMostOnce() ? null : state) : null;
+        mayHaveAttempt ? findAbandonNanos(storedCall, marker == null ? state : null) : null;
     if (abandonNanos != null) {
       call.markInherited(
           abandonNanos,

@@ -40,6 +40,9 @@ public final class CallQueues {
   /** How long a failing call stays in memory while evicted ones wait for its budget. */
   private static final long MIN_RESIDENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The first format version with {@link StoredCall.Mode#ASYNC_WITH_HANDLER}. */
+  private static final int RESULT_HANDLER_FORMAT_VERSION = 5;
+
   private record QueueId(String service, boolean isBacklog) {
     byte[] createPrefix() {
       return Table.CALL.startKey().writeString(service).writeBoolean(isBacklog).toByteArray();
@@ -126,7 +129,7 @@ public final class CallQueues {
         new StoredCall(
             run.keyId,
             request,
-            isAsync ? StoredCall.Mode.ASYNC : StoredCall.Mode.AWAITED,
+            isAsync ? selectAsyncMode(run) : StoredCall.Mode.AWAITED,
             computeDeadline(policy),
             traceContext,
             context.clock().getTime(),
@@ -144,6 +147,13 @@ public final class CallQueues {
           committedSequence = sequence;
           queue.offerCall(sequence, call);
         });
+  }
+
+  private StoredCall.Mode selectAsyncMode(Execution run) {
+    return context.host().getPlacement().formatVersion() >= RESULT_HANDLER_FORMAT_VERSION
+            && run.getApplication().handlesCallResults(run.getKeyType())
+        ? StoredCall.Mode.ASYNC_WITH_HANDLER
+        : StoredCall.Mode.ASYNC;
   }
 
   /** Tells the next leader what the calls' attempts have left. None may start afterwards. */
@@ -280,7 +290,7 @@ public final class CallQueues {
         spilledCount++;
         return;
       }
-      context.host().submitCall(addToWindow(sequence, call));
+      context.host().submitCall(addToWindow(sequence, call, /* isReloaded= */ false));
     }
 
     void fillWindow() {
@@ -343,7 +353,8 @@ public final class CallQueues {
       if (isDelayed(call)) {
         evictedCalls.requestAnotherScan();
       } else if (!call.isStopped()) {
-        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        PendingCall pendingCall =
+            addToWindow(sequence, results.addMissingVersion(call), /* isReloaded= */ true);
         // This leader has evicted the call, so the times are those of its own clock.
         if (call.attempts().refusalWait() != null) {
           pendingCall.restoreRefusalWait(call.attempts().refusalWait());
@@ -365,15 +376,16 @@ public final class CallQueues {
     private void resumeCall(long sequence, StoredCall call) {
       submittedSequence = sequence;
       if (!call.isStopped() && !activeCalls.containsKey(sequence)) {
-        PendingCall pendingCall = addToWindow(sequence, results.addMissingVersion(call));
+        PendingCall pendingCall =
+            addToWindow(sequence, results.addMissingVersion(call), /* isReloaded= */ false);
         pendingCall.markResumed(spilledCount);
         spilledCount = 0;
         context.host().submitCall(pendingCall);
       }
     }
 
-    private PendingCall addToWindow(long sequence, StoredCall call) {
-      ActiveCall activeCall = new ActiveCall(this, sequence, call);
+    private PendingCall addToWindow(long sequence, StoredCall call, boolean isReloaded) {
+      ActiveCall activeCall = new ActiveCall(this, sequence, call, isReloaded);
       activeCalls.put(sequence, activeCall);
       window.addCall(activeCall.requestBytes);
       return activeCall.pendingCall;
@@ -397,7 +409,7 @@ public final class CallQueues {
     private boolean hasUnstoredRetryTime;
     private @Nullable Runnable stopCallback;
 
-    ActiveCall(CallQueue queue, long sequence, StoredCall call) {
+    ActiveCall(CallQueue queue, long sequence, StoredCall call, boolean isReloaded) {
       this.queue = queue;
       this.sequence = sequence;
       service =
@@ -407,7 +419,7 @@ public final class CallQueues {
       requestBytes = call.request().body().length;
       inheritedAttempts = call.attempts();
       storedAttemptCount = inheritedAttempts.count();
-      pendingCall = createPendingCall(call);
+      pendingCall = createPendingCall(call, isReloaded);
     }
 
     StoredCall.Attempts getAttempts() {
@@ -490,7 +502,7 @@ public final class CallQueues {
       pendingCall.stopAttempts(() -> context.host().post(this::finishStop));
     }
 
-    private PendingCall createPendingCall(StoredCall call) {
+    private PendingCall createPendingCall(StoredCall call, boolean isReloaded) {
       LeaderHost host = context.host();
       PendingCall newCall =
           new PendingCall(
@@ -501,7 +513,7 @@ public final class CallQueues {
               call.deadline(),
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
-      table.getAttemptRows().configureCall(sequence, call, newCall);
+      table.getAttemptRows().configureCall(sequence, call, newCall, isReloaded);
       newCall.setFirstFailureCallback(() -> host.post(this::evictIfNeeded));
       newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
@@ -509,7 +521,7 @@ public final class CallQueues {
             newCall,
             call.attempts().count(),
             context.services().getMaxProcessingTime(call.request().service(), call.origin()));
-      } else if (sequence > lastInheritedSequence) {
+      } else if (sequence > lastInheritedSequence || newCall.isUnsent) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }
       return newCall;
@@ -526,7 +538,8 @@ public final class CallQueues {
 
       pendingCall =
           createPendingCall(
-              updateRow(call -> call.withDeadline(computeDeadline(service.policy()))));
+              updateRow(call -> call.withDeadline(computeDeadline(service.policy()))),
+              /* isReloaded= */ false);
       pendingCall.markResumed(/* spilledCount= */ 0);
       journal.afterCommit(() -> context.host().submitCall(pendingCall));
     }

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.Codec;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.JournaledCall;
@@ -159,10 +160,15 @@ public final class CallResults {
     keys.save(row);
   }
 
-  /** A journaled result never changes, so a response that the handler cannot read is refused. */
+  /**
+   * A journaled result never changes, so a response that the handler cannot read is refused. Only
+   * the handler knows the type of a REST operation, which may be any JSON or empty.
+   */
   private void checkDecodable(String service, CallOrigin origin, AttemptResult.Definite result) {
     Application.ServiceBinding binding = services.selectBinding(service, origin);
-    if (binding == null || result.refusalStatus() != 0) {
+    if (binding == null
+        || result.refusalStatus() != 0
+        || (binding.isRest() && isJsonOrEmpty(result.body()))) {
       return;
     }
     try {
@@ -172,6 +178,17 @@ public final class CallResults {
           ErrorCode.INVALID_REQUEST,
           "the response cannot be decoded by the codec of service '%s', and the call stays unresolved: %s"
               .formatted(service, RunResult.describeThrowable(failure)));
+    }
+  }
+
+  private static boolean isJsonOrEmpty(byte[] body) {
+    try {
+      if (body.length > 0) {
+        var _ = Codec.json(Object.class).decode(body);
+      }
+      return true;
+    } catch (RuntimeException notJson) {
+      return false;
     }
   }
 
@@ -226,7 +243,8 @@ public final class CallResults {
               request.callId(),
               result.refusalStatus(),
               result.body(),
-              call.traceContext());
+              call.traceContext(),
+              /* needsHandler= */ call.mode() == StoredCall.Mode.ASYNC_WITH_HANDLER);
       String version = call.origin().version();
       VersionPin pin =
           version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);

@@ -11,6 +11,7 @@ import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ public final class CallScheduler {
   private final PermitNetwork network;
   private final EventLoop eventLoop;
   private final Function<Application.ServiceBinding, ServiceQueue> queueFactory;
+  private final BooleanSupplier isDeliveringBacklog;
   private long maxTimeoutNanos;
 
   /** Creates a scheduler whose responses take up to a quarter of {@code maxBufferBytes}. */
@@ -34,7 +36,9 @@ public final class CallScheduler {
       ServiceTransport transport,
       RandomGenerator random,
       BackgroundBudget backgroundBudget,
-      long maxBufferBytes) {
+      long maxBufferBytes,
+      BooleanSupplier isDeliveringBacklog) {
+    this.isDeliveringBacklog = isDeliveringBacklog;
     ResponseBudget.Pool responsePool = new ResponseBudget.Pool(maxBufferBytes / 4);
     this.network = network;
     this.eventLoop = eventLoop;
@@ -82,9 +86,18 @@ public final class CallScheduler {
     return queues.values().stream().anyMatch(ServiceQueue::hasCalls);
   }
 
-  /** Returns whether a call's result has committed within the last seconds. */
-  public boolean hasRecentCommit() {
-    return queues.values().stream().anyMatch(ServiceQueue::hasRecentCommit);
+  /**
+   * Returns whether a call's result has committed within the last seconds, or one is uncommitted
+   * while a slow link delivers the entries that are queued on it.
+   */
+  public boolean hasResultProgress() {
+    return queues.values().stream().anyMatch(ServiceQueue::hasRecentCommit)
+        || (isDeliveringBacklog.getAsBoolean() && hasUncommittedResult());
+  }
+
+  public boolean hasUncommittedResult() {
+    return queues.values().stream()
+        .anyMatch(queue -> queue.hasUncommittedResult(CallOwner::isLeading));
   }
 
   /** Returns the longest timeout of a service in any application version, or 0 without one. */
@@ -97,8 +110,8 @@ public final class CallScheduler {
    * result of {@code owner}. Partitions share their links, so any owner's commit shows progress.
    */
   public boolean hasCommittableResult(CallOwner owner, long waitNanos) {
-    return (waitNanos < maxTimeoutNanos || hasRecentCommit())
-        && queues.values().stream().anyMatch(queue -> queue.hasUncommittedResult(owner));
+    return (waitNanos < maxTimeoutNanos || hasResultProgress())
+        && queues.values().stream().anyMatch(queue -> queue.hasUncommittedResult(owner::equals));
   }
 
   /** Returns the time until the last attempt of {@code owner} times out, or 0 if it has none. */

@@ -26,6 +26,10 @@ public final class PendingCall {
   boolean requiresArchivedIntent;
   boolean isResumed;
   boolean isInherited;
+
+  /** Whether the call has certainly had no attempt before those of this object. */
+  boolean isUnsent;
+
   volatile boolean isResultCommitted;
 
   /** How long the service may process any attempt after it was abandoned. */

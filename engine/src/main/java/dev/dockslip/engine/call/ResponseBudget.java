@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Bounds the memory of one service's responses on a node, until their results commit. A response is
@@ -130,9 +131,9 @@ final class ResponseBudget {
     expectedResponseBytes += (byteCount - expectedResponseBytes) / AVERAGED_RESPONSE_COUNT;
   }
 
-  boolean hasUncommittedResult(CallOwner owner) {
+  boolean hasUncommittedResult(Predicate<CallOwner> isOwner) {
     return uncommittedResults.stream()
-        .anyMatch(result -> result.call().owner.equals(owner) && !result.call().isResultCommitted);
+        .anyMatch(result -> isOwner.test(result.call().owner) && !result.call().isResultCommitted);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the attempts of one service's calls. The partitions bound how many calls it holds. The calls
- * of all application versions share the limits of {@code service}, the current binding.
+ * of all application versions share the limits of the current binding.
  */
 final class ServiceQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServiceQueue.class);
@@ -68,7 +70,10 @@ final class ServiceQueue {
   /** Results that commit further apart than this no longer delay a handover or shutdown. */
   private static final long MAX_COMMIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private Application.ServiceBinding service;
+  // Not the binding, which would keep a retired version in memory.
+  private final String serviceName;
+  private ServicePolicy policy;
+
   private final ServiceLimiter limiter;
   private final BacklogAllowance backlogAllowance;
   private final PermitHolder livePermits;
@@ -129,10 +134,11 @@ final class ServiceQueue {
       BackgroundBudget backgroundBudget,
       ResponseBudget.Pool responsePool) {
     responseBudget = new ResponseBudget(responsePool);
-    this.service = service;
+    serviceName = service.name();
+    policy = service.policy();
     backlogAllowance = new BacklogAllowance(backgroundBudget, eventLoop.getNanoTime());
-    limiter = new ServiceLimiter(service.policy(), eventLoop.getNanoTime());
-    liveCalls = new LiveCalls(service.policy());
+    limiter = new ServiceLimiter(policy, eventLoop.getNanoTime());
+    liveCalls = new LiveCalls(policy);
     livePermits = new PermitHolder(service, /* isBacklog= */ false, network);
     backlogPermits = new PermitHolder(service, /* isBacklog= */ true, network);
     this.eventLoop = eventLoop;
@@ -146,13 +152,13 @@ final class ServiceQueue {
 
   /** Attempts in flight keep their slots, and count against the new limits. */
   void setService(Application.ServiceBinding newService) {
-    if (!newService.policy().equals(service.policy())) {
+    if (!newService.policy().equals(policy)) {
       limiter.setPolicy(newService.policy());
       liveCalls.setPolicy(newService.policy());
       livePermits.setRate(newService.policy().maxRatePerSecond());
       backlogPermits.setRate(newService.policy().maxRatePerSecond());
     }
-    service = newService;
+    policy = newService.policy();
   }
 
   void submitCall(PendingCall call) {
@@ -193,8 +199,8 @@ final class ServiceQueue {
     return eventLoop.getNanoTime() - lastCommitNanos < MAX_COMMIT_INTERVAL_NANOS;
   }
 
-  boolean hasUncommittedResult(CallOwner owner) {
-    return responseBudget.hasUncommittedResult(owner);
+  boolean hasUncommittedResult(Predicate<CallOwner> isOwner) {
+    return responseBudget.hasUncommittedResult(isOwner);
   }
 
   /**
@@ -207,7 +213,7 @@ final class ServiceQueue {
             .flatMap(Collection::stream)
             .anyMatch(attempt -> attempt.call.owner.equals(owner));
     hasAttempt |=
-        commitTimesByOwner.containsKey(owner) && responseBudget.hasUncommittedResult(owner);
+        commitTimesByOwner.containsKey(owner) && responseBudget.hasUncommittedResult(owner::equals);
     long nowNanos = eventLoop.getNanoTime();
     return sentAttempts.stream()
         .filter(attempt -> attempt.call.owner.equals(owner))
@@ -244,7 +250,7 @@ final class ServiceQueue {
 
   ServiceSample takeSample() {
     return new ServiceSample(
-        service.name(),
+        serviceName,
         responseCount,
         refusalCount,
         ambiguousCount,
@@ -415,7 +421,7 @@ final class ServiceQueue {
       } else if (call.isAtMostOnce()) {
         // A crash makes each marked call unknown, so only as many as can soon be sent are marked.
         return countUnsentAttempts()
-            < service.policy().maxRatePerSecond() * PermitIssuer.VALIDITY_NANOS / 1e9;
+            < policy.maxRatePerSecond() * PermitIssuer.VALIDITY_NANOS / 1e9;
       } else {
         return preparePermit(priority, Math.min(calls.size(), slotCount), nowNanos);
       }
@@ -620,7 +626,7 @@ final class ServiceQueue {
       LOGGER.warn(
           "Retrying call {} to service '{}' after attempt {}: {}",
           call.request.callId(),
-          service.name(),
+          serviceName,
           call.getAttemptCount(),
           call.lastFailure);
     }
@@ -703,7 +709,7 @@ final class ServiceQueue {
 
     @Override
     public boolean hasRateLimit() {
-      return Double.isFinite(service.policy().maxRatePerSecond());
+      return Double.isFinite(policy.maxRatePerSecond());
     }
 
     @Override

@@ -40,7 +40,9 @@ public record StoredCall(
     /** To the key's inbox. */
     ASYNC,
     /** To the key's inbox, because the handler's wait has timed out. */
-    LATE
+    LATE,
+    /** Like {@link #ASYNC}, from a version that overrides {@code onCallResult}. Since format 5. */
+    ASYNC_WITH_HANDLER
   }
 
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */

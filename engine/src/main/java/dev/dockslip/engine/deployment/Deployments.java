@@ -72,7 +72,13 @@ public final class Deployments {
     if (deployment.sequence() == 0) {
       return;
     }
-    loaders.values().forEach(loader -> loader.tick(nowNanos));
+    loaders.forEach(
+        (version, loader) -> {
+          // A load may have failed by exhausting the heap, so only a needed version is retried.
+          if (loader.getError() == null || !isOnlyCandidate(version)) {
+            loader.tick(nowNanos);
+          }
+        });
     updateApplication();
     if (!hasReleasedVersions && host.haveLeadersSwitched()) {
       hasReleasedVersions = true;
@@ -106,7 +112,7 @@ public final class Deployments {
         BundleMessage.Chunk none =
             new BundleMessage.Chunk(query.version(), query.offset(), 0, new byte[0]);
         CompletableFuture<BundleMessage.Chunk> chunk =
-            loaders.containsKey(query.version())
+            isShareable(query.version())
                 ? store.readChunk(query).exceptionally(_ -> none)
                 : CompletableFuture.completedFuture(none);
         var _ =
@@ -149,6 +155,17 @@ public final class Deployments {
             ? failure.getCause()
             : failure;
     return Objects.toString(cause.getMessage(), cause.toString());
+  }
+
+  /** A candidate that stops the node which loads it must not reach the others. */
+  private boolean isShareable(String version) {
+    VersionLoader loader = loaders.get(version);
+    return loader != null && (loader.getApplication() != null || !isOnlyCandidate(version));
+  }
+
+  private boolean isOnlyCandidate(String version) {
+    return !version.equals(deployment.activeVersion())
+        && !deployment.listOtherVersions().contains(version);
   }
 
   private void updateApplication() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dockslip.engine.call.CallQueries;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.engine.message.RecoveredSenders;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import java.time.Duration;
@@ -27,9 +28,11 @@ public final class IdleExpiry {
   private final LeaderClock clock;
   private final PartitionHeader header;
   private final CallQueries calls;
+  private final RecoveredSenders senders;
   private final Map<String, Timeout> timeoutsByKeyType = new HashMap<>();
 
-  public IdleExpiry(LeaderContext context, CallQueries calls) {
+  public IdleExpiry(LeaderContext context, CallQueries calls, RecoveredSenders senders) {
+    this.senders = senders;
     clock = context.clock();
     header = context.journal().getHeader();
     this.calls = calls;
@@ -47,17 +50,30 @@ public final class IdleExpiry {
                                 name, new Timeout(millis, encodeMillis(millis)))));
   }
 
+  public void tick(long nowNanos) {
+    if (!timeoutsByKeyType.isEmpty()) {
+      senders.sendQueryIfDue(nowNanos);
+    }
+  }
+
+  static boolean isIdleTimer(Trigger trigger) {
+    return trigger instanceof Trigger.Timer timer && timer.name().equals(TIMER_NAME);
+  }
+
   /** Deletes the key of a finished invocation, or restarts its timeout, within that record. */
-  void updateKey(KeyRow row, Trigger trigger) {
+  void updateKey(KeyRow row, Invocation invocation) {
     Timeout timeout =
         timeoutsByKeyType.isEmpty() ? null : timeoutsByKeyType.get(row.id.getKeyType());
     if (timeout == null || row.lastRecordIndex == 0) {
+      // After a rollback, another version's timer would claim that the key has had no use since.
+      if (row.data.getTimer(TIMER_NAME) != null) {
+        row.data.removeTimer(TIMER_NAME);
+      }
       return;
     }
-    if (trigger instanceof Trigger.Timer timer
-        && timer.name().equals(TIMER_NAME)
-        && isUnused(row)) {
-      expireKey(row, timer, timeout.millis());
+    // A redriven firing tells nothing about the uses since its failure.
+    if (isIdleTimer(invocation.trigger()) && !invocation.redriven() && isUnused(row)) {
+      expireKey(row, (Trigger.Timer) invocation.trigger(), timeout.millis());
     } else {
       long dueTime = clock.getTime() + clock.getUncertainty() + timeout.millis();
       row.data.setTimer(new Trigger.Timer(TIMER_NAME, dueTime, timeout.payload()));
@@ -72,7 +88,9 @@ public final class IdleExpiry {
     // A deployment may have changed the timeout since the timer was set.
     long deadline = lastUseTime + timeoutMillis;
     // Until a loss is accepted, producers may still have to resend the key's lost inputs.
-    if (timer.inputWatermark() >= deadline && !header.areCallsSuspended) {
+    if (timer.inputWatermark() >= deadline
+        && !header.areCallsSuspended
+        && !senders.mayHaveSuspendedMessages()) {
       row.data.clear();
       row.clearJournal();
     } else {

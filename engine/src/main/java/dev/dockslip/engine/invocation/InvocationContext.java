@@ -80,10 +80,7 @@ public final class InvocationContext implements Context {
     this.invocation = invocation;
     this.data = data;
     guard = new RunGuard(keyId);
-    // Unlike an invocation that waits for a call, this one can follow runs of a later version.
-    guard.canChangeVersion =
-        invocation.trigger() instanceof Trigger.AsyncResult
-            && !application.version().equals(environment.application().version());
+    guard.resultVersion = ResultVersion.selectFor(environment, application, keyId, invocation);
     ids =
         new StableIds(
             environment.clusterId(), environment.firstInvocationTime(), keyId, invocation.id());
@@ -213,9 +210,16 @@ public final class InvocationContext implements Context {
     RunResult result;
     try {
       Application.KeyTypeBinding<?> binding = application.keyTypes().get(keyId.getKeyType());
+      if (IdleExpiry.isIdleTimer(invocation.trigger())) {
+        data.removeTimer(IdleExpiry.TIMER_NAME);
+        return guard.finish(new RunResult.Succeeded(effects));
+      }
       if (binding == null) {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
+      }
+      if (!binding.handlesCallResults()) {
+        checkResultIsNotDiscarded();
       }
       runDecoding(
           invocation.trigger().isLegacy(),
@@ -233,13 +237,30 @@ public final class InvocationContext implements Context {
     return guard.finish(result);
   }
 
+  /** The default {@code onCallResult} ignores a response that the call's version would record. */
+  private void checkResultIsNotDiscarded() {
+    if (!(invocation.trigger() instanceof Trigger.AsyncResult result)
+        || result.refusalStatus() != 0) {
+      return;
+    }
+    String version = invocation.pin().version();
+    Application origin = environment.application().otherVersions().get(version);
+    if (result.needsHandler()
+        || (origin != null && origin.handlesCallResults(keyId.getKeyType()))) {
+      throw guard.abort(
+          new RunResult.Failed(
+              invocation.redriven() ? RunResult.Recovery.DEAD_LETTER : RunResult.Recovery.PAUSE,
+              "call '%s' with id %s succeeded. Application version %s made it and overrides onCallResult, but version %s ran now and does not; make the former available, then retry"
+                  .formatted(result.name(), result.callId(), version, application.version()),
+              null));
+    }
+  }
+
   private <E> void dispatchTrigger(Application.KeyTypeBinding<E> binding) {
     KeyedHandler<E> handler = binding.handler();
     switch (invocation.trigger()) {
       case Trigger.Event event ->
           handler.onEvent(this, decodeEvent(binding.keyType(), event.payload()));
-      case Trigger.Timer timer when timer.name().equals(IdleExpiry.TIMER_NAME) ->
-          data.removeTimer(timer.name());
       case Trigger.Timer timer -> {
         if (!invocation.redriven()) {
           data.removeTimer(timer.name());

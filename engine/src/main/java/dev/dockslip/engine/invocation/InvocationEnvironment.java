@@ -2,15 +2,28 @@ package dev.dockslip.engine.invocation;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.protocol.message.Response;
+import java.util.List;
 import java.util.UUID;
 
 /**
  * What the invocations of a partition share.
  *
  * @param firstInvocationTime separates the ids of clusters that were founded with one cluster id
+ * @param withdrawnVersions the versions that were rolled back, and so are later than the current
+ *     one
  */
 public record InvocationEnvironment(
-    UUID clusterId, long firstInvocationTime, Application application, PreviewSink previewSink) {
+    UUID clusterId,
+    long firstInvocationTime,
+    Application application,
+    PreviewSink previewSink,
+    List<String> withdrawnVersions) {
+
+  /** Creates an environment without withdrawn versions. */
+  public InvocationEnvironment(
+      UUID clusterId, long firstInvocationTime, Application application, PreviewSink previewSink) {
+    this(clusterId, firstInvocationTime, application, previewSink, List.of());
+  }
 
   /** Creates the environment of a partition that has had no invocation. */
   public InvocationEnvironment(UUID clusterId, Application application, PreviewSink previewSink) {
@@ -18,7 +31,12 @@ public record InvocationEnvironment(
   }
 
   public InvocationEnvironment withFirstInvocationTime(long time) {
-    return new InvocationEnvironment(clusterId, time, application, previewSink);
+    return new InvocationEnvironment(clusterId, time, application, previewSink, withdrawnVersions);
+  }
+
+  InvocationEnvironment withWithdrawnVersions(List<String> versions) {
+    return new InvocationEnvironment(
+        clusterId, firstInvocationTime, application, previewSink, versions);
   }
 
   /** Takes previews on handler threads, and never blocks. */

@@ -401,7 +401,7 @@ public final class InvocationRecorder {
               new InputResult(event.position(), status, detail),
               /* wasAccepted= */ source != Execution.Source.BATCH);
     }
-    idleExpiry.updateKey(row, invocation.trigger());
+    idleExpiry.updateKey(row, invocation);
     keys.save(row);
     journal.endRecord();
     counter.countRecord(invocation.trigger());

@@ -58,7 +58,8 @@ public final class InvocationStarter {
     environment =
         context
             .invocations()
-            .withFirstInvocationTime(context.journal().getHeader().firstInvocationTime);
+            .withFirstInvocationTime(context.journal().getHeader().firstInvocationTime)
+            .withWithdrawnVersions(context.placement().deployment().withdrawnVersions());
   }
 
   /**

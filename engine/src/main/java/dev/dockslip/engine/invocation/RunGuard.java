@@ -31,8 +31,7 @@ final class RunGuard {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RunGuard.class);
 
-  /** Whether the current version takes over if this run's version does not fit the state. */
-  boolean canChangeVersion;
+  ResultVersion resultVersion = ResultVersion.CURRENT;
 
   /** Null unless the run replays calls that data format 1 may have journaled. */
   @Nullable WrittenState writtenState;
@@ -66,7 +65,7 @@ final class RunGuard {
 
   /** Aborts a run that cannot read its key's state. */
   Error abortForState(String error, @Nullable Throwable cause) {
-    return canChangeVersion
+    return resultVersion.canChange()
         ? abort(new RunResult.Failed(RunResult.Recovery.CHANGE_VERSION, error, cause))
         : abortWithPause(error, cause);
   }

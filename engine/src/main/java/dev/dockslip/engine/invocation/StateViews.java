@@ -258,14 +258,13 @@ final class StateViews {
     try {
       VersionedCodec<T> versioned = VersionedCodec.fromCodec(codec);
       T value = requireNonNull(versioned.decodeStored(bytes), "the codec returned null");
-      if (guard.canChangeVersion
-          && versioned.changesOnRewrite(value, bytes, Limits.MAX_PAYLOAD_BYTES)) {
+      if (guard.resultVersion.rejectsState(versioned, value, bytes)) {
         throw new IllegalArgumentException("a write would change what another version has stored");
       }
       guard.lastPlainRead = new PlainRead<>(versioned, value, guard.lastPlainRead);
       return value;
     } catch (Throwable failure) {
-      if (!guard.canChangeVersion && failure instanceof RuntimeException) {
+      if (guard.resultVersion.keepsAddedFields() && failure instanceof RuntimeException) {
         guard.addedFields = requireNonNullElseGet(guard.addedFields, AddedFields::new);
         T value =
             guard.addedFields.tryDecode(

@@ -40,9 +40,14 @@ public sealed interface Trigger {
         Timer timer = Timer.readFields(reader);
         yield timer.withInputWatermark(timer.dueTime() - reader.readVarint());
       }
-      case AsyncResult.FORMAT_3_TAG -> AsyncResult.readFields(reader, "", /* isLate= */ false);
-      case AsyncResult.TAG ->
-          AsyncResult.readFields(reader, reader.readString(), reader.readBoolean());
+      case AsyncResult.FORMAT_3_TAG ->
+          AsyncResult.readFields(reader, "", /* isLate= */ false, /* needsHandler= */ false);
+      case AsyncResult.TAG, AsyncResult.NEEDS_HANDLER_TAG ->
+          AsyncResult.readFields(
+              reader,
+              reader.readString(),
+              reader.readBoolean(),
+              tag == AsyncResult.NEEDS_HANDLER_TAG);
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
   }
@@ -150,6 +155,8 @@ public sealed interface Trigger {
    *
    * @param service empty if it was stored before format 4
    * @param isLate whether the call was synchronous until its {@code maxWait} passed
+   * @param needsHandler whether the version that made the call is known to override {@code
+   *     onCallResult}
    */
   record AsyncResult(
       String service,
@@ -158,12 +165,17 @@ public sealed interface Trigger {
       String callId,
       int refusalStatus,
       byte[] payload,
-      @Nullable TraceContext traceContext)
+      @Nullable TraceContext traceContext,
+      boolean needsHandler)
       implements Trigger {
     private static final int FORMAT_3_TAG = 2;
     private static final int TAG = 8;
 
-    static AsyncResult readFields(ByteReader reader, String service, boolean isLate) {
+    /** Since format 5. */
+    private static final int NEEDS_HANDLER_TAG = 9;
+
+    static AsyncResult readFields(
+        ByteReader reader, String service, boolean isLate, boolean needsHandler) {
       return new AsyncResult(
           service,
           isLate,
@@ -171,7 +183,8 @@ public sealed interface Trigger {
           reader.readString(),
           reader.readVarintAsSignedInt(),
           reader.readBytes(),
-          TraceContext.readNullable(reader));
+          TraceContext.readNullable(reader),
+          needsHandler);
     }
 
     @Override
@@ -181,7 +194,14 @@ public sealed interface Trigger {
 
     AsyncResult withResult(AttemptResult.Definite result) {
       return new AsyncResult(
-          service, isLate, name, callId, result.refusalStatus(), result.body(), traceContext);
+          service,
+          isLate,
+          name,
+          callId,
+          result.refusalStatus(),
+          result.body(),
+          traceContext,
+          needsHandler);
     }
 
     @Override
@@ -192,7 +212,7 @@ public sealed interface Trigger {
     @Override
     public void writeTo(ByteWriter writer) {
       writer
-          .writeByte(TAG)
+          .writeByte(needsHandler ? NEEDS_HANDLER_TAG : TAG)
           .writeString(service)
           .writeBoolean(isLate)
           .writeString(name)

@@ -37,6 +37,7 @@ import dev.dockslip.engine.listing.KeyScans;
 import dev.dockslip.engine.message.MessageSender;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.message.OutboxRoute;
+import dev.dockslip.engine.message.RecoveredSenders;
 import dev.dockslip.engine.metrics.LeaderSample;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
@@ -99,6 +100,8 @@ public final class PartitionProcessor {
   private final IdempotencyTable idempotencyKeys;
   private final Streams streams;
   private final Calls calls;
+  private final RecoveredSenders recoveredSenders;
+  private final IdleExpiry idleExpiry;
   private final InvocationRecorder recorder;
   private final InputAdmission admission;
   private final QueuedArrivals arrivals;
@@ -154,6 +157,8 @@ public final class PartitionProcessor {
             context, keys, runQueue, timers, arrivals, clients, this::getOutcomes);
     RecentRecordIndex recentRecords =
         new RecentRecordIndex(() -> host.getRowBytesPerLeader() / ROW_BYTES_PER_RECORD_INDEX_BYTE);
+    recoveredSenders = new RecoveredSenders(context);
+    idleExpiry = new IdleExpiry(context, calls.queries(), recoveredSenders);
     recorder =
         new InvocationRecorder(
             context,
@@ -166,7 +171,7 @@ public final class PartitionProcessor {
             calls.queues(),
             deadLetters,
             recentRecords,
-            new IdleExpiry(context, calls.queries()));
+            idleExpiry);
     partitionQuota = new PartitionQuota(context, inboxQuota, streams);
     admission =
         new InputAdmission(
@@ -228,9 +233,13 @@ public final class PartitionProcessor {
     router.routeRequest(caller, request, arrivalNanos, byteCount);
   }
 
-  /** Handles node {@code nodeId}'s answer to a batch of messages. */
+  /** Handles node {@code nodeId}'s answer to a batch of messages, or to a query about them. */
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
-    streams.handleOutboxResponse(route, nodeId, response);
+    if (response instanceof Response.PartitionLoss report) {
+      recoveredSenders.handleReport(route, report);
+    } else {
+      streams.handleOutboxResponse(route, nodeId, response);
+    }
   }
 
   /** Handles a message of node {@code nodeId} about the dead letters of moved keys. */
@@ -488,6 +497,7 @@ public final class PartitionProcessor {
   }
 
   private void tick(long nowNanos, long handledNanos) {
+    idleExpiry.tick(nowNanos);
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     recorder.checkDetachedRuns(nowNanos, handledNanos);

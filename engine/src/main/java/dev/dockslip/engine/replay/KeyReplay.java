@@ -207,7 +207,8 @@ public final class KeyReplay {
               NO_ELEMENT,
               Aspect.describeRequest(call.callId(), call.name(), call.service(), call.body()));
       case RunResult.Failed failure
-          when failure.error().startsWith(InvocationContext.DIVERGENCE_PREFIX)
+          when failure.cause() == null
+              && failure.error().startsWith(InvocationContext.DIVERGENCE_PREFIX)
               && !record.error().startsWith(InvocationContext.DIVERGENCE_PREFIX) ->
           createDifference(
               recorded,

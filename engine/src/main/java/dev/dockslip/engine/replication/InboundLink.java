@@ -104,7 +104,10 @@ final class InboundLink implements PeerConnections.Handler {
     PeerDelay delay = host.getPeerDelay(peerId);
     return new InboundProgress(
         pingCount,
-        Math.max(delay.getQueueingNanos(host.loop.getNanoTime()), delay.getRoundTripNanos()));
+        Math.max(delay.getQueueingNanos(host.loop.getNanoTime()), delay.getRoundTripNanos()),
+        lastDelayNanos != delayStartNanos
+            && host.loop.getNanoTime() - lastDelayNanos
+                < InboundProgress.MAX_BACKLOG_SILENCE_NANOS);
   }
 
   void savePeerPosition() {
@@ -225,7 +228,9 @@ final class InboundLink implements PeerConnections.Handler {
         Math.max(now - delayStartNanos, host.getPeerDelay(peerId).getQueueingNanos(now));
     // A slow node causes its own delays, so they do not count against the peer.
     boolean postponesElection =
-        (host.slowNodeDetector.isSlow() || host.queueingLimit.checkDelay(peerId, delayNanos, now))
+        (host.slowNodeDetector.isSlow()
+                || host.slowNodeDetector.getPeerReport(peerId).isCommittingResults()
+                || host.queueingLimit.checkDelay(peerId, delayNanos, now))
             && !hasPeerSteppedDown();
     pingCountsByGroup.values().removeIf(count -> pingCount - count >= SILENT_GROUP_PING_COUNT);
     for (int group : pingCountsByGroup.keySet()) {

@@ -25,6 +25,7 @@ final class LinkMeter {
 
   private final ArrayDeque<Position> unansweredPings = new ArrayDeque<>();
   private long sentBytes;
+  private long lastBacklogPongNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
   private Position lastUndelayed;
   private Position rateIntervalStart;
@@ -35,6 +36,7 @@ final class LinkMeter {
 
   LinkMeter(long nowNanos) {
     startNanos = nowNanos;
+    lastBacklogPongNanos = nowNanos - InboundProgress.MAX_BACKLOG_SILENCE_NANOS;
     delays = new DelayWindow(nowNanos);
     lastUndelayed = new Position(nowNanos, 0);
     rateIntervalStart = lastUndelayed;
@@ -56,10 +58,18 @@ final class LinkMeter {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     long delayNanos = roundTripNanos - minRoundTripNanos;
     delays.addSample(delayNanos, nowNanos);
+    if (delayNanos >= SlowNodeDetector.MIN_DELAY_NANOS) {
+      lastBacklogPongNanos = nowNanos;
+    }
     while (!unansweredPings.isEmpty()
         && unansweredPings.element().nanos() - pong.timestamp() <= 0) {
       addDelivery(new Position(nowNanos, unansweredPings.remove().byteCount()), delayNanos);
     }
+  }
+
+  /** Returns whether the peer has recently confirmed the arrival of bytes that were queued. */
+  boolean isDeliveringBacklog(long nowNanos) {
+    return nowNanos - lastBacklogPongNanos < InboundProgress.MAX_BACKLOG_SILENCE_NANOS;
   }
 
   /** Returns the throughput of the latest second that has ended without a delay. */

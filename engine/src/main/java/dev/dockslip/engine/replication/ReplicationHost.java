@@ -232,6 +232,23 @@ public final class ReplicationHost {
     return host.replicas.values().stream().allMatch(PartitionReplica::isHandoverComplete);
   }
 
+  /** While {@code isCommitting}, slow links alone do not make the peers replace this leader. */
+  public void setCommittingResults(boolean isCommitting) {
+    host.slowNodeDetector.setCommittingResults(isCommitting);
+  }
+
+  /** Returns the state of {@link #setCommittingResults} on a peer. It overtakes queued messages. */
+  public boolean isCommittingResults(int nodeId) {
+    return host.slowNodeDetector.getPeerReport(nodeId).isCommittingResults();
+  }
+
+  /** Returns whether a slow link still delivers messages that this node has queued. */
+  public boolean isDeliveringBacklog() {
+    return host.outboundLinks.values().stream()
+        .map(OutboundLink::findMeter)
+        .anyMatch(meter -> meter != null && meter.isDeliveringBacklog(host.loop.getNanoTime()));
+  }
+
   /** Returns the listener for accepted peer connections. */
   public ConnectionListener getPeerListener() {
     return host.connections;

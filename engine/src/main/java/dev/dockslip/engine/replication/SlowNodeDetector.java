@@ -82,6 +82,7 @@ final class SlowNodeDetector {
   private int idlePercent;
   private int stolenPercent;
   private boolean isReplayingLog;
+  private boolean isCommittingResults;
   private long typicalDelayNanos;
   private double ownBytesPerSecond;
   private double provenBytesPerSecond;
@@ -119,6 +120,7 @@ final class SlowNodeDetector {
     if (isSlow()
         && (hasNarrowLinks || tickCount > MAX_TICKS_WITHOUT_SUCCESSOR)
         && !hasSteppedDown()
+        && !isCommittingResults
         && host.getReplicationPeerIds().stream().allMatch(host::isConnected)) {
       stepDownEndNanos = host.loop.getNanoTime() + MIN_HOLD_NANOS;
     }
@@ -144,6 +146,10 @@ final class SlowNodeDetector {
     isReplayingLog = isReplaying;
   }
 
+  void setCommittingResults(boolean isCommitting) {
+    isCommittingResults = isCommitting;
+  }
+
   /** Smooths the samples, which have the resolution of the kernel's ticks. */
   void addCpuSample(CpuSample sample) {
     idlePercent = (idlePercent + sample.idlePercent()) / 2;
@@ -164,6 +170,7 @@ final class SlowNodeDetector {
         hasSteppedDown(),
         Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS,
         isStarved(),
+        isCommittingResults,
         idlePercent,
         TimeUnit.NANOSECONDS.toMillis(typicalDelayNanos),
         (long) ownBytesPerSecond / 1024,

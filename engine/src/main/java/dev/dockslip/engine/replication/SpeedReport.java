@@ -10,6 +10,7 @@ import dev.dockslip.protocol.ByteWriter;
  * @param hasSteppedDown whether it has just stepped down, so that its queued appends are obsolete
  * @param isOverloaded whether its input waits
  * @param isStarved whether its host withholds much of its CPU time
+ * @param isCommittingResults whether it shuts down, and an election would lose results of calls
  * @param idlePercent the idle time of its CPUs, or 0 if that is unknown
  * @param delayMillis the typical delay of the sender's disk, CPU or links, whichever is longest
  * @param kibibytesPerSecond the most that one of its links has recently carried without a delay
@@ -20,16 +21,20 @@ record SpeedReport(
     boolean hasSteppedDown,
     boolean isOverloaded,
     boolean isStarved,
+    boolean isCommittingResults,
     int idlePercent,
     long delayMillis,
     long kibibytesPerSecond,
     long narrowLinkDelayMillis) {
-  static final SpeedReport IDLE = new SpeedReport(false, false, false, false, 0, 0, 0, 0);
+  static final SpeedReport IDLE = new SpeedReport(false, false, false, false, false, 0, 0, 0, 0);
 
   private static final int SLOW = 1;
   private static final int STEPPED_DOWN = 2;
   private static final int OVERLOADED = 4;
   private static final int STARVED = 8;
+
+  /** Earlier releases ignore this flag. */
+  private static final int COMMITTING_RESULTS = 16;
 
   static SpeedReport read(ByteReader reader) {
     int flags = reader.readByte();
@@ -38,6 +43,7 @@ record SpeedReport(
         (flags & STEPPED_DOWN) != 0,
         (flags & OVERLOADED) != 0,
         (flags & STARVED) != 0,
+        (flags & COMMITTING_RESULTS) != 0,
         reader.readByte(),
         reader.readVarint(),
         reader.readVarint(),
@@ -54,7 +60,8 @@ record SpeedReport(
             (isSlow ? SLOW : 0)
                 | (hasSteppedDown ? STEPPED_DOWN : 0)
                 | (isOverloaded ? OVERLOADED : 0)
-                | (isStarved ? STARVED : 0))
+                | (isStarved ? STARVED : 0)
+                | (isCommittingResults ? COMMITTING_RESULTS : 0))
         .writeByte(idlePercent)
         .writeVarint(delayMillis)
         .writeVarint(kibibytesPerSecond)

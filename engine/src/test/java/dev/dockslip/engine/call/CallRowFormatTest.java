@@ -116,7 +116,7 @@ class CallRowFormatTest {
   @Test
   void pinOfAResultIsAppendedToTheRowOfFormat2() {
     Trigger trigger =
-        new Trigger.AsyncResult("payments", false, "hold", "id", 0, new byte[1], null);
+        new Trigger.AsyncResult("payments", false, "hold", "id", 0, new byte[1], null, false);
     ByteWriter writer = new ByteWriter().writeVarint(0).writeVarint(0).writeVarint(0);
     trigger.writeTo(writer);
     byte[] oldRow = writer.writeVarint(0).writeVarint(0).writeBoolean(false).toByteArray();

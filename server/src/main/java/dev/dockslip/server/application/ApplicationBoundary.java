@@ -55,7 +55,8 @@ public final class ApplicationBoundary {
         wrapHandler(binding.handler()),
         binding.failurePolicy(),
         binding.attributes(),
-        binding.idleTimeout());
+        binding.idleTimeout(),
+        binding.handlesCallResults());
   }
 
   private <T> Codec<T> wrapCodec(Codec<T> codec) {
@@ -104,7 +105,8 @@ public final class ApplicationBoundary {
         service.name(),
         wrapEndpoint(service.endpoint(), service.policy().timeout()),
         service.policy(),
-        wrapCodec(service.responseCodec()));
+        wrapCodec(service.responseCodec()),
+        service.isRest());
   }
 
   private ServiceEndpoint wrapEndpoint(ServiceEndpoint endpoint, Duration timeout) {

@@ -22,6 +22,8 @@ import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -54,7 +56,7 @@ public final class ApplicationClassLoader extends URLClassLoader {
    * Returns a loader for {@code jars}. They log through the server's SLF4J, unless they include
    * SLF4J with a provider: Spring Boot, for one, does not start if its Logback is not in use.
    */
-  public static ClassLoader createForJars(ApplicationJars jars) throws IOException {
+  public static ApplicationClassLoader createForJars(ApplicationJars jars) throws IOException {
     URL[] classPath = convertToUrls(jars.files());
     ApplicationClassLoader loader;
     try (URLClassLoader resources = new URLClassLoader(classPath, null)) {
@@ -76,6 +78,19 @@ public final class ApplicationClassLoader extends URLClassLoader {
             .map(Path::of)
             .toList();
     return new ApplicationClassLoader(convertToUrls(entries), /* isLoggingShared= */ true);
+  }
+
+  /** Removes this loader's JDBC drivers from the JVM's registry. Call it once. */
+  public void deregisterDrivers() throws Exception {
+    byte[] classFile;
+    try (InputStream input =
+        Objects.requireNonNull(
+            DriverDeregistration.class.getResourceAsStream("DriverDeregistration.class"))) {
+      classFile = input.readAllBytes();
+    }
+    Class<?> copy =
+        defineClass(DriverDeregistration.class.getName(), classFile, 0, classFile.length);
+    var _ = ((Callable<?>) copy.getConstructor().newInstance()).call();
   }
 
   @Override

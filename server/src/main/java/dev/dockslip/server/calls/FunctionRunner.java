@@ -86,6 +86,13 @@ final class FunctionRunner {
         });
   }
 
+  /** Forgets {@code endpoint}. Its attempts in progress keep their resources. */
+  void removeEndpoint(ServiceEndpoint endpoint) {
+    if (endpoint instanceof ServiceEndpoint.Local local) {
+      resources.remove(local);
+    }
+  }
+
   void close() {
     threadStarter.shutdownNow();
     threads.shutdown();

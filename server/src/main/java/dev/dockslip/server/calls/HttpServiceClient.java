@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * delays its own service alone.
  */
 final class HttpServiceClient {
+  /** Attempts that wait longer for a token or connection could be written together. */
+  private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private final ServiceEndpoint.Http endpoint;
   private final Duration timeout;
   private final HttpRequestFactory requests;
@@ -36,6 +39,9 @@ final class HttpServiceClient {
   private final EventLoop eventLoop;
   private final AtomicInteger queuedAttemptCount = new AtomicInteger();
   private final HttpConnectionPool pool;
+
+  /** The time that every attempt needs to get its connection. Used on the event loop. */
+  private long minConnectNanos;
 
   HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, ServicePolicy policy) {
     this(serviceName, endpoint, policy, /* tokens= */ null);
@@ -52,6 +58,7 @@ final class HttpServiceClient {
     // A service may close an idle connection just as a request is written, which looks like a lost
     // response. A call that cannot be repeated therefore gets a new connection.
     boolean reusesConnections = !policy.isAtMostOnce();
+    minConnectNanos = reusesConnections ? 0 : Long.MAX_VALUE;
     HttpRoute route = HttpRoute.of(endpoint.uri());
     requests = new HttpRequestFactory(endpoint, route, reusesConnections);
     eventLoop =
@@ -158,6 +165,7 @@ final class HttpServiceClient {
    */
   private void sendRequest(HttpServiceConnection.Attempt attempt) {
     long deadlineNanos = attempt.startNanos() + timeout.toNanos() / 10 * 9;
+    long connectStartNanos = System.nanoTime();
     Future<HttpServiceConnection> connection = pool.acquireConnection(deadlineNanos);
     var _ =
         connection.addListener(
@@ -167,17 +175,48 @@ final class HttpServiceClient {
                     .callback()
                     .accept(
                         new AttemptResult.NotProcessed("cannot connect: " + connection.cause(), 0));
-              } else if (System.nanoTime() - deadlineNanos >= 0
-                  || !attempt.callback().tryStartSending()) {
-                connection.getNow().close();
-                attempt
-                    .callback()
-                    .accept(
-                        new AttemptResult.NotProcessed(
-                            "not sent within the timeout of " + timeout.toMillis() + " ms", 0));
+              } else if (attempt.callback().hasRateLimit()
+                  && isPermitStale(attempt.startNanos(), connectStartNanos)) {
+                writeAfterRenewal(attempt, connection.getNow(), deadlineNanos);
               } else {
-                connection.getNow().sendRequest(attempt);
+                writeRequest(attempt, connection.getNow(), deadlineNanos);
               }
             });
+  }
+
+  /** A delay that every attempt has changes no rate, so a renewal would only waste a permit. */
+  private boolean isPermitStale(long permitNanos, long connectStartNanos) {
+    long nowNanos = System.nanoTime();
+    minConnectNanos = Math.min(minConnectNanos, nowNanos - connectStartNanos);
+    return nowNanos - permitNanos - minConnectNanos > MAX_WRITE_DELAY_NANOS;
+  }
+
+  private void writeAfterRenewal(
+      HttpServiceConnection.Attempt attempt, HttpServiceConnection connection, long deadlineNanos) {
+    var _ =
+        attempt
+            .callback()
+            .renewRatePermit()
+            .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .whenCompleteAsync(
+                (_, _) -> writeRequest(attempt, connection, deadlineNanos), eventLoop);
+  }
+
+  private void writeRequest(
+      HttpServiceConnection.Attempt attempt, HttpServiceConnection connection, long deadlineNanos) {
+    if (!connection.isOpen()) {
+      attempt
+          .callback()
+          .accept(new AttemptResult.NotProcessed("the connection closed before the request", 0));
+    } else if (System.nanoTime() - deadlineNanos >= 0 || !attempt.callback().tryStartSending()) {
+      connection.close();
+      attempt
+          .callback()
+          .accept(
+              new AttemptResult.NotProcessed(
+                  "not sent within the timeout of " + timeout.toMillis() + " ms", 0));
+    } else {
+      connection.sendRequest(attempt);
+    }
   }
 }

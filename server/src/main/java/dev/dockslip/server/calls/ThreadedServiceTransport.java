@@ -87,6 +87,7 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
         services.stream().map(updated::remove).filter(Objects::nonNull).toList();
     httpServices = updated;
     removed.forEach(HttpService::close);
+    services.forEach(service -> functions.removeEndpoint(service.endpoint()));
   }
 
   @Override

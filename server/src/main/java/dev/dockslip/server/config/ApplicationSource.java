@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,11 @@ public record ApplicationSource(
     Application application =
         jar == null
             ? createApplication(classPathLoader, null)
-            : loadVersion("setting application.jar = " + jar, jar, aliases);
+            : loadVersion("setting application.jar = " + jar, jar, aliases, _ -> {});
     for (Path other : otherJars) {
       application =
           application.withOtherVersion(
-              loadVersion("setting application.other-jars = " + other, other, aliases));
+              loadVersion("setting application.other-jars = " + other, other, aliases, _ -> {}));
     }
     // If only a library differs, the other jar is the one that an earlier release has run.
     for (Application alias : aliases.reversed()) {
@@ -68,16 +69,23 @@ public record ApplicationSource(
     return application;
   }
 
-  /** Creates the application of a deployed jar or directory, with this source's properties. */
-  public Application loadDeployedJar(Path path) {
-    return loadVersion("the deployed jar", path, new ArrayDeque<>());
+  /**
+   * Creates the application of a deployed jar or directory, with this source's properties. {@code
+   * loaderListener} gets the class loader before any of its code runs.
+   */
+  public Application loadDeployedJar(Path path, Consumer<ApplicationClassLoader> loaderListener) {
+    return loadVersion("the deployed jar", path, new ArrayDeque<>(), loaderListener);
   }
 
   /** Adds the same code to {@code aliases}, under the versions that earlier releases gave it. */
-  private Application loadVersion(String origin, Path path, Deque<Application> aliases) {
+  private Application loadVersion(
+      String origin,
+      Path path,
+      Deque<Application> aliases,
+      Consumer<ApplicationClassLoader> loaderListener) {
     String version;
     List<String> earlierVersions;
-    ClassLoader loader;
+    ApplicationClassLoader loader;
     try {
       ApplicationJars jars = ApplicationJars.findJars(path);
       version = jars.computeVersion();
@@ -92,6 +100,7 @@ public record ApplicationSource(
       throw createFailure(origin, exception);
     }
     LOGGER.info("{} is application version {}", path, version);
+    loaderListener.accept(loader);
     Application application = createApplication(loader, origin);
     earlierVersions.forEach(earlier -> aliases.add(application.withVersion(earlier)));
     return application.withVersion(version);

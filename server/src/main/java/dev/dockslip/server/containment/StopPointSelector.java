@@ -3,7 +3,6 @@ package dev.dockslip.server.containment;
 import static dev.dockslip.server.containment.ResourceGuard.THREADS;
 
 import java.lang.StackWalker.StackFrame;
-import java.lang.constant.ConstantDescs;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,8 +88,7 @@ final class StopPointSelector {
 
   private boolean selectSite(List<StackFrame> frames) {
     // A class whose initializer has thrown is unusable for every key, until the JVM restarts.
-    if (frames.stream()
-        .anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME))) {
+    if (frames.stream().anyMatch(ClassInitializers::isProtectedInitializer)) {
       return false;
     }
     StackFrame top = frames.getFirst();

@@ -29,8 +29,36 @@ final class BundleDirectory {
 
   private final Path root;
 
-  BundleDirectory(Path dataDirectory) {
-    root = dataDirectory.resolve("applications").toAbsolutePath().normalize();
+  private BundleDirectory(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  /** Returns the directory of the versions that the cluster's deployment names. */
+  static BundleDirectory forDeployments(Path dataDirectory) {
+    return new BundleDirectory(dataDirectory.resolve("applications"));
+  }
+
+  /** Returns the directory with the copy of {@code application.jar} from the node's start. */
+  static BundleDirectory forConfiguredJar(Path dataDirectory) {
+    return new BundleDirectory(dataDirectory.resolve("configured-application"));
+  }
+
+  boolean hasBundle(String version) {
+    return Files.exists(getBundle(version));
+  }
+
+  /** Copies the bundle of {@code version} from {@code source}, if only that has one. */
+  void copyBundle(String version, BundleDirectory source) throws IOException {
+    if (!hasBundle(version) && source.hasBundle(version)) {
+      Path partial = createPartialPath(version, -1);
+      Files.copy(source.getBundle(version), partial, StandardCopyOption.REPLACE_EXISTING);
+      try {
+        commitBundle(version, partial);
+      } catch (IllegalArgumentException damage) {
+        LOGGER.warn("Deleting {}: {}", source.getBundle(version), damage.getMessage());
+        Files.delete(source.getBundle(version));
+      }
+    }
   }
 
   BundleMessage.Chunk readChunk(BundleMessage.Query query) throws IOException {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -77,13 +78,15 @@ public final class Deployer {
   /** Activates the previous version, without a check. */
   public Result rollBack() {
     Deployment next = findLatest(readStatuses()).rollBack();
-    Map<Integer, ApplicationStatus> statuses = readStatuses();
-    if (statuses.values().stream()
-        .noneMatch(status -> status.loadedVersions().contains(next.activeVersion()))) {
+    List<Integer> nodeIds =
+        readStatuses().entrySet().stream()
+            .filter(entry -> entry.getValue().loadedVersions().contains(next.activeVersion()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (nodeIds.size() <= listMemberIds().size() / 2) {
       throw new IllegalStateException(
-          "no node has loaded the previous version "
-              + next.activeVersion()
-              + "; deploy its jar instead");
+          "the previous version %s is stored and loaded on nodes %s, but a rollback needs a majority of %s; deploy its jar instead"
+              .formatted(next.activeVersion(), nodeIds, listMemberIds()));
     }
     return commitAndAwait(next);
   }
@@ -163,21 +166,10 @@ public final class Deployer {
         admin.uploadChunk(nodeId, chunk, stepTimeout).join();
         offset += chunk.bytes().length;
       } while (!chunk.isLast());
+      awaitFirstLoad(nodeId, version);
     }
-    statuses =
-        awaitNodes(
-            "loaded version " + version,
-            status ->
-                status.loadedVersions().contains(version)
-                    || status.failedVersions().contains(version)
-                    || !status.deployment().listVersions().contains(version));
-    statuses.forEach(
-        (nodeId, status) -> {
-          if (!status.loadedVersions().contains(version)) {
-            // The node answers with its error.
-            admin.checkVersion(nodeId, version, 0, stepTimeout).join();
-          }
-        });
+    statuses = awaitNodes("loaded version " + version, status -> hasEndedLoad(status, version));
+    statuses.forEach((nodeId, status) -> checkLoaded(nodeId, status, version));
     if (statuses.size() <= listMemberIds().size() / 2) {
       throw new IllegalStateException(
           "only nodes %s answer; a deployment needs a majority of %s"
@@ -186,6 +178,35 @@ public final class Deployer {
     progressListener.accept(
         "Nodes %s have loaded version %s".formatted(statuses.keySet(), version));
     return statuses.keySet().iterator().next();
+  }
+
+  /** The other nodes get a candidate only from a node that has loaded it. */
+  private void awaitFirstLoad(int nodeId, String version) {
+    ApplicationStatus status =
+        awaitNodes(
+                "loaded version " + version,
+                id -> id == nodeId,
+                node -> hasEndedLoad(node, version))
+            .get(nodeId);
+    if (status == null) {
+      throw new IllegalStateException(
+          "node %d stopped answering while it loaded version %s; see its log"
+              .formatted(nodeId, version));
+    }
+    checkLoaded(nodeId, status, version);
+  }
+
+  private static boolean hasEndedLoad(ApplicationStatus status, String version) {
+    return status.loadedVersions().contains(version)
+        || status.failedVersions().contains(version)
+        || !status.deployment().listVersions().contains(version);
+  }
+
+  private void checkLoaded(int nodeId, ApplicationStatus status, String version) {
+    if (!status.loadedVersions().contains(version)) {
+      // The node answers with its error.
+      admin.checkVersion(nodeId, version, 0, stepTimeout).join();
+    }
   }
 
   private void checkVersion(int nodeId, String version, CheckOptions options) {
@@ -259,6 +280,11 @@ public final class Deployer {
   /** Waits until each node that answers meets {@code condition}. */
   private Map<Integer, ApplicationStatus> awaitNodes(
       String description, Predicate<ApplicationStatus> condition) {
+    return awaitNodes(description, _ -> true, condition);
+  }
+
+  private Map<Integer, ApplicationStatus> awaitNodes(
+      String description, IntPredicate isAwaited, Predicate<ApplicationStatus> condition) {
     long startNanos = System.nanoTime();
     while (true) {
       Map<Integer, ApplicationStatus> statuses = admin.getStatuses().join();
@@ -266,7 +292,8 @@ public final class Deployer {
           statuses.isEmpty()
               ? listMemberIds()
               : statuses.entrySet().stream()
-                  .filter(entry -> !condition.test(entry.getValue()))
+                  .filter(
+                      entry -> isAwaited.test(entry.getKey()) && !condition.test(entry.getValue()))
                   .map(Map.Entry::getKey)
                   .toList();
       if (pendingIds.isEmpty()) {

@@ -2,7 +2,6 @@ package dev.dockslip.server.deployment;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.client.DockslipClient;
-import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.spi.ApplicationStore;
 import dev.dockslip.protocol.message.BundleMessage;
 import dev.dockslip.protocol.message.Response;
@@ -35,9 +34,10 @@ public final class JarStore implements ApplicationStore {
   private final CompletableFuture<DockslipClient> client;
   private final Executor fileExecutor;
   private final BundleDirectory bundles;
+  private final BundleDirectory configuredBundles;
 
   /** Used on {@link #fileExecutor} only, so no version is loaded twice. */
-  private final Map<String, CompletableFuture<Application>> loads = new HashMap<>();
+  private final Map<String, DeployedVersion> loads = new HashMap<>();
 
   /** {@code fileExecutor} has one thread, and {@code client} is connected to the node's cluster. */
   public JarStore(
@@ -51,12 +51,14 @@ public final class JarStore implements ApplicationStore {
     this.transport = transport;
     this.client = client;
     this.fileExecutor = fileExecutor;
-    bundles = new BundleDirectory(configuration.dataDirectory());
+    bundles = BundleDirectory.forDeployments(configuration.dataDirectory());
+    configuredBundles = BundleDirectory.forConfiguredJar(configuration.dataDirectory());
+    fileExecutor.execute(this::storeConfiguredJars);
   }
 
   /** Returns whether the node of {@code configuration} has jars from a deployment. */
   public static boolean hasBundles(ServerConfiguration configuration) throws IOException {
-    return !new BundleDirectory(configuration.dataDirectory()).listVersions().isEmpty();
+    return !BundleDirectory.forDeployments(configuration.dataDirectory()).listVersions().isEmpty();
   }
 
   @Override
@@ -90,7 +92,7 @@ public final class JarStore implements ApplicationStore {
           loads.forEach(
               (version, load) -> {
                 if (!versions.contains(version)) {
-                  var _ = load.thenAccept(this::stopServices);
+                  load.releaseVersion();
                 }
               });
           loads.keySet().retainAll(versions);
@@ -117,40 +119,33 @@ public final class JarStore implements ApplicationStore {
 
   private Optional<CompletableFuture<Application>> startLoad(String version) throws IOException {
     if (version.equals(configured.version())) {
-      storeConfiguredJars();
-      return Optional.of(CompletableFuture.completedFuture(configured));
+      // A loaded version must survive a restart with another application.jar.
+      bundles.copyBundle(version, configuredBundles);
+      return configuration.application().jar() == null || bundles.hasBundle(version)
+          ? Optional.of(CompletableFuture.completedFuture(configured))
+          : Optional.empty();
     }
-    loads.values().removeIf(CompletableFuture::isCompletedExceptionally);
+    loads.values().removeIf(load -> load.getApplication().isCompletedExceptionally());
     if (!loads.containsKey(version)) {
       Path path = bundles.extractJars(version);
       if (path != null) {
-        loads.put(version, runTask(APPLICATION_EXECUTOR, () -> createApplication(path)));
+        loads.put(version, DeployedVersion.startLoad(configuration, transport, path));
       }
     }
-    return Optional.ofNullable(loads.get(version));
+    return Optional.ofNullable(loads.get(version)).map(DeployedVersion::getApplication);
   }
 
-  /** A rollback to the configured version then works on nodes that are configured otherwise. */
+  /** Runs at the start, because a build may replace the file before the first deployment. */
   private void storeConfiguredJars() {
     Path jar = configuration.application().jar();
     try {
       if (jar != null) {
-        bundles.addJars(configured.version(), jar);
+        configuredBundles.retainVersions(Set.of(configured.version()));
+        configuredBundles.addJars(configured.version(), jar);
       }
     } catch (IOException | IllegalArgumentException exception) {
-      LOGGER.warn("Other nodes cannot copy {} from this one: {}", jar, exception.toString());
+      LOGGER.warn("Cannot store {} for a later rollback: {}", jar, exception.toString());
     }
-  }
-
-  private Application createApplication(Path path) {
-    Application application = configuration.application().loadDeployedJar(path);
-    configuration.checkArchiveRequirement(application);
-    transport.addServices(new ServiceBindings(application).listAll());
-    return application;
-  }
-
-  private void stopServices(Application application) {
-    transport.removeServices(new ServiceBindings(application).listAll());
   }
 
   private static <T> CompletableFuture<T> runTask(Executor executor, Callable<T> task) {

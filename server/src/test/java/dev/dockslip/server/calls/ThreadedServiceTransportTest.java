@@ -93,6 +93,44 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
+  void delayedRequestIsWrittenOnlyWithANewRatePermit() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    CompletableFuture<Map<String, String>> slowHeaders = new CompletableFuture<>();
+    bindService(
+        new ServiceEndpoint.Http(
+            uri, () -> slowHeaders.completeOnTimeout(Map.of(), 200, TimeUnit.MILLISECONDS).join()),
+        LONG_TIMEOUT);
+    CompletableFuture<Integer> requestCountAtRenewal = new CompletableFuture<>();
+    CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+
+    transport.send(
+        service,
+        "id",
+        new byte[1],
+        null,
+        new ResponseReceiver() {
+          @Override
+          public void accept(AttemptResult attemptResult) {
+            result.complete(attemptResult);
+          }
+
+          @Override
+          public boolean hasRateLimit() {
+            return true;
+          }
+
+          @Override
+          public CompletableFuture<?> renewRatePermit() {
+            return requestCountAtRenewal.completeAsync(
+                exchanges::size, CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS));
+          }
+        });
+
+    assertThat(result.join()).isInstanceOf(AttemptResult.Definite.class);
+    assertThat(requestCountAtRenewal).isCompletedWithValue(0);
+  }
+
+  @Test
   void postsRequestWithCallIdAndFreshHeadersOnOneConnection() throws IOException {
     AtomicInteger tokenCount = new AtomicInteger();
     URI uri =

@@ -17,6 +17,7 @@ import dev.dockslip.server.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +39,13 @@ class DeployCommandTest {
         public record Counter(int count FIELDS) {}
 
         static final ValueState<Counter> COUNTER = ValueState.of("counter", Counter.class);
+
+        static final java.util.List<long[]> TABLE = new java.util.LinkedList<>();
+
+        static {
+          int count = 0;
+          INITIALIZER
+        }
 
         public Application createApplication(java.util.Map<String, String> properties) {
           properties.get("PROPERTY").length();
@@ -86,6 +94,11 @@ class DeployCommandTest {
       producer = client.openProducer(ProducerSettings.anonymous());
       assertReplies("", "{\"count\":1}");
       assertReplies("", "{\"count\":2}");
+      // A build replaces the configured jar before the first deployment.
+      Files.move(
+          buildJar("rebuilt", "", "url", "new Counter(0)"),
+          first,
+          StandardCopyOption.REPLACE_EXISTING);
       checkRefusals();
       assertReplies("", "{\"count\":3}");
 
@@ -98,6 +111,9 @@ class DeployCommandTest {
       assertThat(runCommand("deploy", "rollback").expectSuccess())
           .contains("version %s, rolled back [%s]".formatted(firstVersion, secondVersion));
       waitUntilStatusShows(firstVersion);
+      cluster.getNodes().forEach(LocalNode::kill);
+      cluster.getNodes().forEach(LocalNode::start);
+      cluster.awaitReady(TIMEOUT);
       assertReplies("", "{\"count\":5}");
       runCommand("deploy", "rollback").expectError("no previous version");
 
@@ -121,6 +137,15 @@ class DeployCommandTest {
         .expectError("cannot deploy", "text.jar");
     runCommand("deploy", buildJar("unconfigured", "", "missing", "new Counter(count)"))
         .expectError("Counters failed with the properties [url]");
+    runCommand(
+            "deploy",
+            buildJar(
+                "large",
+                "",
+                "url",
+                "new Counter(count)",
+                "while (count >= 0) TABLE.add(new long[1000]);"))
+        .expectError("heap");
     runCommand(
             "deploy",
             buildJar("failing", "", "url", "new Counter(count / 0)"),
@@ -179,8 +204,14 @@ class DeployCommandTest {
     cluster.awaitReady(TIMEOUT);
   }
 
-  /** The jar names a library of several chunks, which lies in another directory. */
   private Path buildJar(String name, String fields, String property, String update)
+      throws IOException {
+    return buildJar(name, fields, property, update, /* initializer= */ "");
+  }
+
+  /** The jar names a library of several chunks, which lies in another directory. */
+  private Path buildJar(
+      String name, String fields, String property, String update, String initializer)
       throws IOException {
     Path library = Files.createDirectories(directory.resolve("lib")).resolve("library.jar");
     if (!Files.exists(library)) {
@@ -195,7 +226,8 @@ class DeployCommandTest {
             SOURCE
                 .replace("FIELDS", fields)
                 .replace("PROPERTY", property)
-                .replace("UPDATE", update))
+                .replace("UPDATE", update)
+                .replace("INITIALIZER", initializer))
         .declareProvider("Counters")
         .writeFile();
   }

@@ -27,7 +27,8 @@ class CallRefusalTest extends SimulatedScenario {
     eventHandler =
         (context, event) -> {
           try {
-            context.emit(LOG, context.call("charge", PAYMENTS, event));
+            context.emit(
+                LOG, context.call("charge", event.equals("text") ? TEXTS : PAYMENTS, event));
           } catch (CallRefusedException refusal) {
             context.emit(LOG, refusal.getBody());
           } catch (CallOutcomeUnknownException _) {
@@ -263,6 +264,53 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @Test
+  void handoversLeaveTheCallsBeyondTheWindowUnsent() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(100);
+    services.responder =
+        attempt -> attempt.service().equals(TEXTS.name()) ? createResponse(429, "") : REFUSAL;
+    startCluster();
+    List<String> keys = createNames("key", nodeSettings.limits().maxCallWindowCount() * 2);
+    keys.forEach(
+        key -> {
+          var _ = submitEvent(key, "charge");
+        });
+    waitUntil("the first key has its result", () -> consumer.getEmitCount() > 0);
+    runFor(Duration.ofSeconds(1));
+    var _ = submitEvent("later", "text");
+    runFor(Duration.ofSeconds(1));
+
+    transferLeadership();
+    transferLeadership();
+
+    assertEmitsOfEach(keys, "refused");
+    assertThat(services.getAttempts())
+        .filteredOn(attempt -> attempt.service().equals(PAYMENTS.name()))
+        .hasSameSizeAs(keys);
+  }
+
+  @Test
+  void windowOfAnUnsentCallRestartsAfterAHandover() {
+    paymentPolicy =
+        ServicePolicy.DEFAULT
+            .withTimeout(Duration.ofSeconds(1))
+            .withMaxProcessingTime(Duration.ofSeconds(1))
+            .withIdempotencyWindow(Duration.ofSeconds(10))
+            .withMaxRatePerSecond(10);
+    services.responder = _ -> REFUSAL;
+    startCluster();
+    List<String> keys = createNames("key", 200);
+    keys.forEach(
+        key -> {
+          var _ = submitEvent(key, "charge");
+        });
+    runFor(Duration.ofSeconds(1));
+
+    transferLeadership();
+
+    assertEmitsOfEach(keys, "refused");
+  }
+
+  @Test
   void handoverSaysNothingAboutTheAttemptsOfTheSuccessor() {
     List<String> keys = handOverWaitingCalls();
     services.responder = _ -> null;
@@ -321,6 +369,15 @@ class CallRefusalTest extends SimulatedScenario {
           nodes.stream().filter(SimulatedNode::isShutdownComplete).forEach(SimulatedNode::kill);
           return nodes.stream().noneMatch(SimulatedNode::isRunning);
         });
+  }
+
+  private void transferLeadership() {
+    SimulatedNode leader = findLeader();
+    leader.transferLeadership(0, findFollowers().getFirst());
+    waitUntil(
+        "another node leads",
+        () -> cluster.findLeader(0).filter(node -> !node.equals(leader)).isPresent());
+    runFor(Duration.ofMillis(500));
   }
 
   private List<String> handOverWaitingCalls() {

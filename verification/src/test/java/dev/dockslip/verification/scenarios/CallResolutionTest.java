@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.TerminalException;
@@ -81,6 +82,25 @@ class CallResolutionTest extends SimulatedScenario {
     resolveCall("sent");
 
     assertEmits("key", "result sent");
+  }
+
+  @Test
+  void restCallIsResolvedWithTheResponseOfItsOwnOperation() {
+    Service<RestRequest, Hold[]> listHolds = Service.rest("rest", Hold[].class);
+    application.addService(
+        Service.rest("rest", Hold.class),
+        URI.create("http://127.0.0.1/simulated"),
+        ServicePolicy.DEFAULT.withAtMostOnceDelivery());
+    eventHandler =
+        (context, _) ->
+            context.emit(LOG, context.call("list", listHolds, RestRequest.get("/holds"))[0].id());
+    startCall(ServicePolicy.DEFAULT);
+    waitUntilPaused("key");
+
+    assertThatThrownBy(() -> resolveCall("[{id:h1}]")).hasMessageContaining("cannot be decoded");
+    resolveCall("[" + VALID_RESPONSE + "]");
+
+    assertEmits("key", "h1");
   }
 
   @Test

@@ -179,6 +179,36 @@ final class IdleExpiryTest extends KeySetScenario {
   }
 
   @Test
+  void useUnderAVersionWithoutATimeoutCountsAfterARollback() {
+    startCluster();
+    processSession("key", "ping");
+    deployTimeout(Optional.empty());
+    runFor(TIMEOUT.dividedBy(2));
+    processSession("key", "ping");
+
+    deployTimeout(Optional.of(TIMEOUT));
+    runFor(TIMEOUT.multipliedBy(3).dividedBy(4));
+
+    assertThat(readSessionCount("key")).isEqualTo(2);
+  }
+
+  @Test
+  void idleTimerOfARemovedKeyTypePausesNoKey() {
+    startCluster();
+    processSession("key", "ping");
+    Application changed = Application.builder().addKeyType(ITEMS, (_, _) -> {}).build();
+    cluster.getNodes().forEach(node -> node.setApplication(changed));
+    restartAllNodes(Duration.ofMillis(100));
+    runFor(TIMEOUT.multipliedBy(2));
+
+    deployTimeout(Optional.of(TIMEOUT));
+
+    assertThat(awaitResult(client.getStateReader().readKey(SESSIONS.name(), "key")).error())
+        .isEmpty();
+    assertThat(readSessionCount("key")).isEqualTo(1);
+  }
+
+  @Test
   void oldDeadLetterKeepsNoPayloadOfDiscardedOnes() {
     partitionCount = 1;
     eventHandler =

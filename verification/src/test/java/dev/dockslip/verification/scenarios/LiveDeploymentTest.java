@@ -12,8 +12,11 @@ import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.client.DeploymentAdmin;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Submission;
+import dev.dockslip.engine.replay.Aspect;
+import dev.dockslip.engine.replay.KeyReplay;
 import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.message.BundleMessage;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Response.ApplicationStatus;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
@@ -187,6 +190,56 @@ class LiveDeploymentTest extends SimulatedScenario {
   }
 
   @Test
+  void candidateThatFailsOnTheFirstNodeIsLoadedOnceAndReachesNoOther() {
+    startWithFirstVersion();
+    List<Integer> loadingNodeIds = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getApplicationStore()
+          .setLoader(
+              version -> {
+                loadingNodeIds.add(node.getId());
+                throw new IllegalStateException("the heap is exhausted");
+              });
+    }
+
+    int nodeId = uploadCandidate("v2");
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(loadingNodeIds).containsExactly(nodeId);
+  }
+
+  @Test
+  void checkReportsAnExceptionBeforeAJournaledCallAsAFailure() {
+    startWithFirstVersion();
+    processEvent("key", "call");
+    Response.ReplayPage page =
+        awaitResult(client.getJournalReader().readReplayPage("item", "key", new byte[0], 10));
+    Application failing =
+        Application.builder()
+            .addKeyType(
+                ITEMS,
+                (_, event) -> {
+                  throw new IllegalStateException(event);
+                })
+            .build();
+
+    KeyReplay.Comparison comparison =
+        KeyReplay.compareVersions(
+            new KeyReplay.Journal(
+                client.getPlacement().clusterId(),
+                page.firstInvocationTime(),
+                new Response.KeyName("item", "key"),
+                page.records()),
+            createVersion("v1"),
+            failing);
+
+    assertThat(comparison.differences())
+        .singleElement()
+        .satisfies(difference -> assertThat(difference.aspect()).isEqualTo(Aspect.OUTCOME))
+        .satisfies(difference -> assertThat(difference.replayed()).startsWith("failed"));
+  }
+
+  @Test
   void addedKeyTypeGetsMessagesAndEventsOfConnectedClients() {
     services.latency = Duration.ofSeconds(2);
     startWithFirstVersion();
@@ -264,16 +317,22 @@ class LiveDeploymentTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(10));
   }
 
-  private void stageVersion(String version) {
+  private int uploadCandidate(String version) {
     commitDeployment(deployment.withCandidate(version));
     runFor(Duration.ofMillis(100));
-    int nodeId = findLeader().getId();
+    int nodeId =
+        findFollowers().stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow().getId();
     awaitResult(
         getAdmin()
             .uploadChunk(
                 nodeId,
                 new BundleMessage.Chunk(version, 0, 1, new byte[1]),
                 Duration.ofSeconds(1)));
+    return nodeId;
+  }
+
+  private void stageVersion(String version) {
+    var _ = uploadCandidate(version);
     pollUntil(
         "the nodes have " + version,
         () ->

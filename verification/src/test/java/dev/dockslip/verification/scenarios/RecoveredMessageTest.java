@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -14,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +26,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages from a restored partition to one that is on other nodes and has lost nothing. */
 class RecoveredMessageTest extends RecoveryScenario {
+  private static final KeyType<String> SESSIONS = new KeyType<>("session", Codec.utf8());
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final class SessionHandler implements KeyedHandler<String> {
+    @Override
+    public void onEvent(Context context, String event) {
+      context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
+    }
+
+    @Override
+    public Optional<Duration> getIdleTimeout() {
+      return Optional.of(IDLE_TIMEOUT);
+    }
+  }
+
   private final List<String> receivedMessages = new ArrayList<>();
   private String senderKey;
 
@@ -29,6 +49,7 @@ class RecoveredMessageTest extends RecoveryScenario {
     foundingNodeCount = 6;
     partitionCount = 6;
     startsConsumer = false;
+    application.addKeyType(SESSIONS, new SessionHandler());
     startCluster();
     senderKey = findKeyOnNode(1);
     String receiverKey = findKeyOnNode(4);
@@ -53,6 +74,22 @@ class RecoveredMessageTest extends RecoveryScenario {
     sendMessage("repeated");
 
     assertThat(services.getCallIds()).hasSize(2);
+  }
+
+  @Test
+  void keyOfAnIntactPartitionDoesNotExpireWhileMessagesAreSuspended() {
+    String sessionKey = findKeyOnNode(4);
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+    eventHandler = (context, event) -> context.send(SESSIONS, sessionKey, event);
+    sendMessage("suspended");
+    awaitResult(producer.submit(SESSIONS, sessionKey, "event"));
+
+    runFor(IDLE_TIMEOUT.multipliedBy(6));
+    enableCalls();
+    runFor(IDLE_TIMEOUT.dividedBy(2));
+
+    assertThat(readSessionCount(sessionKey)).isEqualTo(2);
+    pollUntil("the key has expired", () -> readSessionCount(sessionKey) == 0);
   }
 
   @Test
@@ -172,6 +209,10 @@ class RecoveredMessageTest extends RecoveryScenario {
 
     assertThat(report.unavailablePartitions()).containsExactly(3, 4, 5);
     assertThat(areCallsSuspended()).isFalse();
+  }
+
+  private int readSessionCount(String key) {
+    return awaitResult(client.getStateReader().readValue(SESSIONS, key, COUNT)).orElse(0);
   }
 
   private void sendMessage(String message) {

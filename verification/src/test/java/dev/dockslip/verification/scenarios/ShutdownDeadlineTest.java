@@ -23,6 +23,9 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   private static final List<String> KEYS = createNames("key", 300);
   private static final Duration SLOW_LINK_TIMEOUT = Duration.ofSeconds(10);
 
+  /** The 18 MB of results need 180 s at 100 KB/s. */
+  private static final Duration SLOW_REPLICATION_TIMEOUT = Duration.ofSeconds(400);
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void responsesThatWaitForMemoryCommitBeforeTheExit(boolean stopsAllNodes) {
@@ -149,13 +152,25 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SIGTERM-F1", message = "\"unknown\"")
   void resultsCommitBeforeTheExitIfTheFirstCommitOutlastsTheServiceTimeout() {
     startCallsOnSlowLinks();
     cluster.getNetwork().limitBandwidth(1e5);
     SimulatedNode leader = findLeader();
 
-    var _ = shutDownNodes(List.of(leader), () -> {});
+    var _ = shutDownNodes(List.of(leader), () -> {}, SLOW_REPLICATION_TIMEOUT);
+
+    restartAndAssertOneAttemptPerKey(leader);
+  }
+
+  @Test
+  void followersWaitWhileTheFirstResultsAreStillArriving() {
+    startCallsOnSlowLinks();
+    cluster.getNetwork().limitBandwidth(1e5);
+    List<SimulatedNode> followers = findFollowers();
+    SimulatedNode leader = findLeader();
+
+    var _ = shutDownNodes(cluster.getNodes(), () -> {}, SLOW_REPLICATION_TIMEOUT);
+    followers.forEach(SimulatedNode::start);
 
     restartAndAssertOneAttemptPerKey(leader);
   }
@@ -217,12 +232,17 @@ class ShutdownDeadlineTest extends SimulatedScenario {
             cluster.getNodes().forEach(node -> node.stallDisk(TimeUnit.MILLISECONDS.toNanos(399))));
   }
 
-  /** Stops each node when a server would exit, and runs {@code periodicFault} every 400 ms. */
   private Duration shutDownNodes(List<SimulatedNode> nodes, Runnable periodicFault) {
+    return shutDownNodes(nodes, periodicFault, Duration.ofMinutes(2));
+  }
+
+  /** Stops each node when a server would exit, and runs {@code periodicFault} every 400 ms. */
+  private Duration shutDownNodes(
+      List<SimulatedNode> nodes, Runnable periodicFault, Duration timeout) {
     Instant startTime = getTrueTime();
     nodes.forEach(SimulatedNode::startHandover);
     while (nodes.stream().anyMatch(SimulatedNode::isRunning)) {
-      assertThat(getTrueTime()).isBefore(startTime.plusSeconds(120));
+      assertThat(getTrueTime()).isBefore(startTime.plus(timeout));
       periodicFault.run();
       runFor(Duration.ofMillis(400));
       nodes.stream()

@@ -1,0 +1,203 @@
+package dev.dockslip.verification.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.Application;
+import dev.dockslip.api.CallResult;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.ValueState;
+import dev.dockslip.protocol.Deployment;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No version discards the result of another's call. The second version adds a state field. */
+class ResultVersionTest extends SimulatedScenario {
+  record FirstShipment(int pingCount) {}
+
+  record SecondShipment(int pingCount, @Nullable String note) {}
+
+  private static final ValueState<FirstShipment> FIRST =
+      ValueState.of("shipment", FirstShipment.class);
+  private static final ValueState<SecondShipment> SECOND =
+      ValueState.of("shipment", SecondShipment.class);
+
+  private final Map<String, Application> versions = new HashMap<>();
+  private Deployment deployment = Deployment.NONE;
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void resultRunsOnItsVersionAfterARollback(boolean writesNewForm, boolean isOverriddenBefore) {
+    addVersion("v1", ResultVersionTest::updateFirst, isOverriddenBefore ? _ -> {} : null);
+    addVersion("v2", ResultVersionTest::updateSecond, ResultVersionTest::recordHold);
+    startWithFirstVersion();
+    processEvent("key", "ping");
+    deployVersion("v2");
+    if (writesNewForm) {
+      processEvent("key", "ping");
+    }
+    processEvent("key", "hold");
+    commitDeployment(deployment.rollBack());
+    processEvent("key", "ping");
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "hold recorded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultOfARetiredVersionPausesUntilThatReturns(boolean waitsInInbox) {
+    addVersion("v1", ResultVersionTest::updateFirst, null);
+    addVersion("v2", ResultVersionTest::updateSecond, ResultVersionTest::recordHold);
+    startWithFirstVersion();
+    deployVersion("v2");
+    processEvent("key", "hold");
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key"));
+    if (waitsInInbox) {
+      services.responder = RecordingServices::answerWithIndex;
+      pollUntil("the result is in the inbox", () -> readKey("key").inboxSize() == 1);
+    }
+    commitDeployment(deployment.rollBack());
+    commitDeployment(deployment.retireVersions(List.of("v2")));
+
+    services.responder = RecordingServices::answerWithIndex;
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertThat(waitUntilPaused("key").error()).contains("v2 made it", "v1 ran now");
+    deployVersion("v2");
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  void resultThatNoVersionHandlesPausesNoKey() {
+    addVersion("v1", ResultVersionTest::updateFirst, null);
+    addVersion("v2", ResultVersionTest::updateSecond, null);
+    startWithFirstVersion();
+    processEvent("key", "hold");
+    deployVersion("v2");
+    commitDeployment(deployment.retireVersions(List.of("v1")));
+
+    services.responder = RecordingServices::answerWithIndex;
+    pollUntil("the call has ended", () -> readKey("key").openCalls().isEmpty());
+
+    processEvent("key", "ping");
+    assertThat(readKey("key").error()).isEmpty();
+  }
+
+  @Test
+  void resultThatHasMadeACallFinishesOnItsVersionAndKeepsAddedFields() {
+    addVersion(
+        "v1",
+        ResultVersionTest::updateFirst,
+        context -> {
+          context.call("capture", PAYMENTS, "first request");
+          updateFirst(context);
+          context.emit(LOG, "captured");
+        });
+    addVersion(
+        "v2",
+        ResultVersionTest::updateSecond,
+        context -> context.call("capture", PAYMENTS, "second request"));
+    startWithFirstVersion();
+    processEvent("key", "hold");
+    deployVersion("v2");
+    processEvent("key", "ping");
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "captured");
+    assertThat(new String(readKey("key").values().getFirst().value(), UTF_8))
+        .isEqualTo("{\"pingCount\":2,\"note\":\"added\"}");
+  }
+
+  private static void updateFirst(Context context) {
+    int pingCount = context.state(FIRST).orElse(new FirstShipment(0)).pingCount();
+    context.state(FIRST).set(new FirstShipment(pingCount + 1));
+  }
+
+  private static void updateSecond(Context context) {
+    int pingCount = context.state(SECOND).orElse(new SecondShipment(0, null)).pingCount();
+    context.state(SECOND).set(new SecondShipment(pingCount + 1, "added"));
+  }
+
+  private static void recordHold(Context context) {
+    updateSecond(context);
+    context.emit(LOG, "hold recorded");
+  }
+
+  /** A null {@code resultHandler} leaves the default {@code onCallResult}. */
+  private void addVersion(
+      String version, Consumer<Context> pingHandler, @Nullable Consumer<Context> resultHandler) {
+    KeyedHandler<String> eventOnlyHandler =
+        (context, event) -> {
+          if (event.equals("hold")) {
+            context.callAsync("hold", PAYMENTS, event);
+          } else {
+            pingHandler.accept(context);
+          }
+        };
+    KeyedHandler<String> handler =
+        resultHandler == null
+            ? eventOnlyHandler
+            : new KeyedHandler<>() {
+              @Override
+              public void onEvent(Context context, String event) {
+                eventOnlyHandler.onEvent(context, event);
+              }
+
+              @Override
+              public void onCallResult(Context context, CallResult result) {
+                resultHandler.accept(context);
+              }
+            };
+    versions.put(
+        version,
+        Application.builder()
+            .addKeyType(ITEMS, handler)
+            .addOutput(LOG, SUBSCRIPTION)
+            .addService(PAYMENTS, URI.create("http://127.0.0.1/simulated"))
+            .build()
+            .withVersion(version));
+  }
+
+  private void startWithFirstVersion() {
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startCluster();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setApplication(versions.get("v1"));
+      node.getApplicationStore().setLoader(versions::get);
+    }
+    restartAllNodes(Duration.ofSeconds(1));
+    runFor(Duration.ofSeconds(10));
+  }
+
+  private void deployVersion(String version) {
+    cluster.getNodes().forEach(node -> node.getApplicationStore().getStoredVersions().add(version));
+    commitDeployment(deployment.withCandidate(version));
+    commitDeployment(deployment.activateCandidate("v1", List.of()));
+  }
+
+  private void commitDeployment(Deployment next) {
+    var admin = client.getClusterAdmin().getDeploymentAdmin();
+    awaitResult(admin.setDeployment(next));
+    deployment = next;
+    pollUntil(
+        "the leaders have switched",
+        () ->
+            awaitResult(admin.getStatuses()).values().stream()
+                .allMatch(status -> status.deployment().equals(next) && status.isSettled()));
+  }
+}
