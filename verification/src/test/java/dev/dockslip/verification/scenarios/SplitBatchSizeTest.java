@@ -6,7 +6,10 @@ import dev.dockslip.api.MapState;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +86,36 @@ final class SplitBatchSizeTest extends SplitScenario {
     assertEntries(key, "c");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15, 20, 30, 40, 60})
+  void randomRebuildsArriveWholeIfTheChildsLeaderFailsDuringTheImport(int failureDelayMillis) {
+    List<String> keys = createNames("key", 100);
+    SimulatedNode follower = startStalledCopy(keys);
+    Map<String, Set<String>> expected = new HashMap<>();
+    keys.forEach(key -> expected.put(key, new HashSet<>(createNames("a", BUNDLED_ENTRY_COUNT))));
+    for (int round = 0; round < 6; round++) {
+      for (String key : keys) {
+        String event = simulator.drawElement(List.of("a", "b", "c", "clear", "delete"));
+        if (event.length() > 1) {
+          expected.get(key).clear();
+        } else {
+          expected.get(key).addAll(createNames(event, BUNDLED_ENTRY_COUNT));
+        }
+        var _ = submitEvent(key, event);
+      }
+      awaitResult(producer.flushAsync());
+    }
+    SimulatedNode childLeader = cluster.findLeader(CHILD).orElseThrow();
+    follower.resume();
+    runFor(Duration.ofMillis(failureDelayMillis));
+    childLeader.losePower();
+    runFor(Duration.ofSeconds(2));
+    childLeader.start();
+
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    expected.forEach((key, names) -> assertThat(readEntryNames(key)).as(key).isEqualTo(names));
+  }
+
   /** Returns the paused follower for which the copy waits, after the child has got the bundles. */
   private SimulatedNode startStalledCopy(List<String> keys) {
     services.latency = Duration.ofSeconds(4);
@@ -105,11 +138,14 @@ final class SplitBatchSizeTest extends SplitScenario {
   }
 
   private void assertEntries(String key, String prefix) {
-    assertThat(
-            awaitResult(client.getStateReader().readMapPage(ITEMS, key, ENTRIES, "", 1_000))
-                .entries()
-                .keySet())
+    assertThat(readEntryNames(key))
         .as(key)
         .isEqualTo(Set.copyOf(createNames(prefix, BUNDLED_ENTRY_COUNT)));
+  }
+
+  private Set<String> readEntryNames(String key) {
+    return awaitResult(client.getStateReader().readMapPage(ITEMS, key, ENTRIES, "", 1_000))
+        .entries()
+        .keySet();
   }
 }

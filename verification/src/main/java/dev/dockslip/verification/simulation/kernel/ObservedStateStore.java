@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation.kernel;
 
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.KeyHasher;
 import dev.dockslip.storage.state.PartitionStore;
@@ -13,12 +14,18 @@ import dev.dockslip.storage.state.StateStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Counts checkpoints and snapshots, and cuts snapshots into small chunks. */
+/**
+ * Counts checkpoints and snapshots, audits the rows of checkpoints, and cuts snapshots into small
+ * chunks.
+ */
 record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunkBytes)
     implements StateStore {
+  /** Most checkpoints are not audited, so that the work per checkpoint averages this many rows. */
+  private static final int AUDITED_ROWS_PER_CHECKPOINT = 10;
+
   @Override
   public PartitionStore openPartition(int partition) {
-    return new ObservedPartition(delegate.openPartition(partition));
+    return new ObservedPartition(partition, delegate.openPartition(partition));
   }
 
   @Override
@@ -33,7 +40,7 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
       @Override
       public PartitionStore install(Checkpoint checkpoint) {
         simulator.incrementCounter("storage.snapshots_installed");
-        return new ObservedPartition(writer.install(checkpoint));
+        return new ObservedPartition(partition, writer.install(checkpoint));
       }
 
       @Override
@@ -55,9 +62,12 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
   }
 
   private final class ObservedPartition implements PartitionStore {
+    private final int partition;
     private final PartitionStore store;
+    private int checkpointsUntilAudit;
 
-    ObservedPartition(PartitionStore store) {
+    ObservedPartition(int partition, PartitionStore store) {
+      this.partition = partition;
       this.store = store;
     }
 
@@ -109,6 +119,22 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
     public void writeCheckpoint(Checkpoint checkpoint, RowChanges changes) {
       simulator.incrementCounter("storage.checkpoints_written");
       store.writeCheckpoint(checkpoint, changes);
+      if (partition != Placement.CONTROL_GROUP_ID && checkpointsUntilAudit-- == 0) {
+        auditRows(checkpoint);
+      }
+    }
+
+    private void auditRows(Checkpoint checkpoint) {
+      simulator.incrementCounter("storage.checkpoints_audited");
+      RowAudit audit = new RowAudit(partition, store);
+      checkpointsUntilAudit = audit.countRows() / AUDITED_ROWS_PER_CHECKPOINT;
+      try {
+        audit.checkRows();
+      } catch (IllegalStateException violation) {
+        simulator.reportFatalError(
+            "the audit of partition %d at index %d".formatted(partition, checkpoint.index()),
+            violation);
+      }
     }
 
     @Override
