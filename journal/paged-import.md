@@ -16,3 +16,6 @@ The steps that cannot be repeated are in the entry that counts the batch: the in
 
 **What the rest of the system sees.** A pending child's rows were never a consistent state, and its progress still changes by whole batches, so restores and recoveries are unchanged. The child answers no query while it imports,
 because the parent would send the batch again.
+
+**The upgrade.** Three nodes of `103c1311` were left in the crash loop, with 8 exits in four rounds, and then upgraded one at a time. The moved keys were readable once the first node ran the new release, no node exited again, and both maps were whole.
+That is one run. An old node that is elected in the child first still exits, and a later election then falls to the upgraded node.

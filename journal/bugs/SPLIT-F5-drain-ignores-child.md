@@ -11,6 +11,9 @@ on a draining node, and planned no move for that child.
 `ClusterStatus.isDrained` decides from that one placement, and only if the controller has answered. If no node supports the request, the drain waits for the end of all reported splits.
 A split is refused while its parent has a replica on a draining or dead node. A drain that starts later plans the child's move with all others.
 
+An erasure had the same gap: it did not reach a child whose copy waited for a replica. After a quarter of `erasure.deadline` the copy now starts again, and the child's running replicas delete its rows.
+The parent still keeps the last batch of a finished copy, erased keys included, until every replica of the child has it or is replaced. A recovery from that replica needs the whole batch.
+
 **Rejected.**
 
 - The leaders' reports name pending children, but not their replicas, and miss a child without a leader.
@@ -19,4 +22,4 @@ A split is refused while its parent has a replica on a draining or dead node. A 
 
 **Cost.** `getStatus` takes a second round trip. The `node drain` of `103c1311` still ignores pending children; `node remove` is checked by the controller in both releases.
 
-**Test.** `SplitDrainTest`.
+**Test.** `PendingChildTest`.

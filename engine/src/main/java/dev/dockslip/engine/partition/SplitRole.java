@@ -14,6 +14,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.SplitMessage;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,11 @@ final class SplitRole implements SplitHost {
   @Override
   public EngineLimits getLimits() {
     return services.settings().limits();
+  }
+
+  @Override
+  public @Nullable Duration getErasureDeadline() {
+    return services.settings().erasureDeadline();
   }
 
   @Override

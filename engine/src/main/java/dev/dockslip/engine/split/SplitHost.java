@@ -3,6 +3,8 @@ package dev.dockslip.engine.split;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link Splits} of one term need from their partition. */
 public interface SplitHost {
@@ -14,6 +16,9 @@ public interface SplitHost {
   Placement getPlacement();
 
   EngineLimits getLimits();
+
+  /** Returns {@code erasure.deadline}, or null if it is not set. */
+  @Nullable Duration getErasureDeadline();
 
   long getNanoTime();
 

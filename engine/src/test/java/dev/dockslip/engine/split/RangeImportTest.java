@@ -14,6 +14,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.storage.state.RowCache;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,11 @@ final class RangeImportTest {
     @Override
     public EngineLimits getLimits() {
       return EngineLimits.DEFAULT;
+    }
+
+    @Override
+    public Duration getErasureDeadline() {
+      return null;
     }
 
     @Override

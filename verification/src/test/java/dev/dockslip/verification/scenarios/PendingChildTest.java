@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ClusterStatus;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.storage.state.PartitionStore;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The child of an unfinished split is a replica like any other, for the status and for drains. */
-final class SplitDrainTest extends SplitScenario {
+/**
+ * The child of an unfinished split is a replica like any other, for the status, drains and
+ * erasures.
+ */
+final class PendingChildTest extends SplitScenario {
   private static final List<Integer> FOUNDER_IDS = List.of(1, 2, 3);
 
   @Test
@@ -59,6 +65,38 @@ final class SplitDrainTest extends SplitScenario {
 
     assertThatThrownBy(() -> awaitResult(client.getClusterAdmin().startSplit(MIDDLE_HASH)))
         .hasMessageContaining("is draining");
+  }
+
+  @Test
+  void erasureReachesAChildWhoseCopyWaitsForAReplica() {
+    Duration deadline = Duration.ofSeconds(40);
+    nodeSettings = nodeSettings.withErasureDeadline(deadline);
+    startSlowSplit(FormatVersions.MAX);
+    runFor(Duration.ofSeconds(2));
+    SimulatedNode childLeader = cluster.findLeader(CHILD).orElseThrow();
+    SimulatedNode follower =
+        findFollowers().stream()
+            .filter(node -> !node.equals(childLeader))
+            .findFirst()
+            .orElseThrow();
+    follower.kill();
+    eventHandler = SimulatedScenario::countAndEmit;
+    processEvent(MOVED_KEY, "in the batch that waits");
+    pollUntil("the child has stored the key", () -> hasMovedKey(childLeader));
+
+    awaitResult(client.getAdmin().eraseKey(ITEMS.name(), MOVED_KEY));
+    runFor(deadline);
+
+    assertThat(hasMovedKey(childLeader)).isFalse();
+    follower.start();
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    assertThat(readCount(MOVED_KEY)).isZero();
+  }
+
+  private static boolean hasMovedKey(SimulatedNode node) {
+    try (PartitionStore store = node.getStorage().copyFiles().stateStore().openPartition(CHILD)) {
+      return store.get(new KeyId(ITEMS.name(), MOVED_KEY).getRowKey()) != null;
+    }
   }
 
   /** The cutover waits for a call in flight. */
