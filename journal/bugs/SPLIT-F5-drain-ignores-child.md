@@ -22,4 +22,4 @@ The parent still keeps the last batch of a finished copy, erased keys included, 
 
 **Cost.** `getStatus` takes a second round trip. The `node drain` of `103c1311` still ignores pending children; `node remove` is checked by the controller in both releases.
 
-**Test.** `PendingChildTest`.
+**Tests.** `PendingChildTest` and `DrainStatusTest`.

@@ -7,6 +7,7 @@ import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -82,7 +83,7 @@ final class PendingChildTest extends SplitScenario {
     follower.kill();
     eventHandler = SimulatedScenario::countAndEmit;
     processEvent(MOVED_KEY, "in the batch that waits");
-    pollUntil("the child has stored the key", () -> hasMovedKey(childLeader));
+    assertThat(hasMovedKey(childLeader)).isTrue();
 
     awaitResult(client.getAdmin().eraseKey(ITEMS.name(), MOVED_KEY));
     runFor(deadline);
@@ -93,7 +94,12 @@ final class PendingChildTest extends SplitScenario {
     assertThat(readCount(MOVED_KEY)).isZero();
   }
 
-  private static boolean hasMovedKey(SimulatedNode node) {
+  /** A shortage makes the node write its checkpoints, as a purge of deleted data does. */
+  private boolean hasMovedKey(SimulatedNode node) {
+    node.setShortage(Shortage.DISK_SPACE, true);
+    runFor(Duration.ofSeconds(2));
+    node.setShortage(Shortage.DISK_SPACE, false);
+    runFor(Duration.ofSeconds(2));
     try (PartitionStore store = node.getStorage().copyFiles().stateStore().openPartition(CHILD)) {
       return store.get(new KeyId(ITEMS.name(), MOVED_KEY).getRowKey()) != null;
     }
