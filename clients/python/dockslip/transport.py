@@ -32,6 +32,10 @@ class DockslipError(Exception):
         is_uncertain = may_be_applied and problem["outcome"] == "not_applied"
         self.outcome: str = "unknown" if is_uncertain else problem["outcome"]
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Lets the error pass from a worker process to its pool."""
+        return type(self), (self.problem, self.outcome == "unknown"), vars(self)
+
 
 class _Failure(NamedTuple):
     problem: Mapping[str, Any]

@@ -3,6 +3,7 @@
 import http.server
 import json
 import multiprocessing
+import pickle
 import socket
 import threading
 import unittest
@@ -74,6 +75,11 @@ class TransportTest(unittest.TestCase):
                 with self.assertRaises(DockslipError) as raised:
                     client.submit_event("item", "a", {}, "1")
                 self.assertEqual((raised.exception.outcome, answers), ("unknown", []))
+
+    def test_error_survives_pickling(self):
+        error = pickle.loads(pickle.dumps(DockslipError(UNAVAILABLE, may_be_applied=True)))
+
+        self.assertEqual((error.type, error.outcome), ("unavailable", "unknown"))
 
     def test_client_leaves_a_hung_node(self):
         hung_node = socket.create_server(("127.0.0.1", 0))

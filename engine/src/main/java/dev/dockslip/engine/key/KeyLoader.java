@@ -30,7 +30,8 @@ public final class KeyLoader {
   /** Starts the reads of the open batch, and opens the next one. */
   public void startBatch() {
     Batch batch = openBatch;
-    batch.isLoaded = rowKeys.isEmpty() || host.loadRows(rowKeys, () -> batch.isLoaded = true);
+    batch.isLoaded =
+        rowKeys.isEmpty() || host.loadRows(rowKeys, Long.MAX_VALUE, () -> batch.isLoaded = true);
     openBatch = new Batch();
     rowKeys = new ArrayList<>();
   }

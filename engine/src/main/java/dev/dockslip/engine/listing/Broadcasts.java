@@ -73,7 +73,7 @@ public final class Broadcasts implements InputOutcomes {
     loader.answerAfterLoad(
         caller,
         readNextPage(request).listKeyIds(request.keyType()),
-        /* includesData= */ false,
+        /* maxDataBytes= */ 0,
         () -> appendEvents(request));
   }
 

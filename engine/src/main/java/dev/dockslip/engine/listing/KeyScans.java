@@ -46,11 +46,15 @@ public final class KeyScans {
       loader.answerAfterLoad(
           caller,
           readIndex(request, filter).listKeyIds(scan.keyType()),
-          hasState,
+          hasState ? getMaxBytes(request) : 0,
           () -> readPage(request, filter));
     } else {
       context.respondAfterCommit(caller, readPage(request, filter));
     }
+  }
+
+  private static int getMaxBytes(Request.ScanKeys request) {
+    return Math.clamp(request.maxBytes(), 1, Limits.MAX_PAYLOAD_BYTES);
   }
 
   private IndexPage readIndex(Request.ScanKeys request, KeyFilter filter) {
@@ -83,7 +87,7 @@ public final class KeyScans {
       return new Response.ScannedKeys(
           matches.size(), List.of(), page.nextPosition(), page.lastHash());
     }
-    int maxBytes = Math.clamp(request.maxBytes(), 1, Limits.MAX_PAYLOAD_BYTES);
+    int maxBytes = getMaxBytes(request);
     List<KeyEntry> entries = new ArrayList<>();
     byte[] nextPosition = null;
     long byteCount = 0;

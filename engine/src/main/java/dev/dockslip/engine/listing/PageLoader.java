@@ -36,10 +36,10 @@ final class PageLoader {
   /**
    * Loads the main rows of {@code keyIds}, and then answers with {@code action}.
    *
-   * @param includesData whether to load their large values and bundles too
+   * @param maxDataBytes how much of their large values and bundles to load too
    */
   void answerAfterLoad(
-      Caller caller, List<KeyId> keyIds, boolean includesData, Supplier<Response> action) {
+      Caller caller, List<KeyId> keyIds, int maxDataBytes, Supplier<Response> action) {
     if (waitingPageCount == MAX_WAITING_PAGE_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
@@ -49,9 +49,11 @@ final class PageLoader {
     waitingPageCount++;
     loadRows(
         keyIds.stream().map(KeyId::getRowKey).toList(),
+        Long.MAX_VALUE,
         () ->
             loadRows(
-                includesData ? listDataRowKeys(keyIds) : List.of(),
+                maxDataBytes > 0 ? listDataRowKeys(keyIds) : List.of(),
+                maxDataBytes,
                 () -> answerRequest(caller, action)));
   }
 
@@ -78,9 +80,9 @@ final class PageLoader {
     return rowKeys;
   }
 
-  private void loadRows(List<byte[]> rowKeys, Runnable completion) {
+  private void loadRows(List<byte[]> rowKeys, long maxBytes, Runnable completion) {
     LeaderHost host = context.host();
-    if (host.loadRows(rowKeys, () -> host.post(completion))) {
+    if (host.loadRows(rowKeys, maxBytes, () -> host.post(completion))) {
       completion.run();
     }
   }

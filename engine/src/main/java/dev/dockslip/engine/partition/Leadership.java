@@ -297,8 +297,8 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public boolean loadRows(List<byte[]> keys, Runnable completion) {
-    return engine.getRows().loadRows(keys, completion);
+  public boolean loadRows(List<byte[]> keys, long maxBytes, Runnable completion) {
+    return engine.getRows().loadRows(keys, maxBytes, completion);
   }
 
   @Override

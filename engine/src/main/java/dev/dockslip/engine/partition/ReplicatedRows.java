@@ -160,11 +160,11 @@ final class ReplicatedRows {
   }
 
   /**
-   * Returns whether the point rows with {@code keys} are in memory. If not, it starts to load them,
-   * and runs {@code completion} afterwards.
+   * Returns whether the point rows with {@code keys} are in memory. If not, it starts to load about
+   * {@code maxBytes} of them, and runs {@code completion} afterwards.
    */
-  boolean loadRows(List<byte[]> keys, Runnable completion) {
-    RowLoad load = listener.loadsRowsInAdvance() ? cache.createLoad(keys) : null;
+  boolean loadRows(List<byte[]> keys, long maxBytes, Runnable completion) {
+    RowLoad load = listener.loadsRowsInAdvance() ? cache.createLoad(keys, maxBytes) : null;
     if (load == null) {
       return true;
     }
@@ -292,6 +292,7 @@ final class ReplicatedRows {
       isLoadingEntries =
           !loadRows(
               keys,
+              Long.MAX_VALUE,
               () -> {
                 isLoadingEntries = false;
                 applyCommittedEntries();

@@ -97,10 +97,10 @@ public interface LeaderHost extends CallOwner {
   long getNanoTime();
 
   /**
-   * Returns whether the point rows with {@code keys} are in memory. If not, other threads read
-   * them, and {@code completion} runs in a later round.
+   * Returns whether the point rows with {@code keys} are in memory. If not, other threads read them
+   * up to the one that reaches {@code maxBytes}, and {@code completion} runs in a later round.
    */
-  boolean loadRows(List<byte[]> keys, Runnable completion);
+  boolean loadRows(List<byte[]> keys, long maxBytes, Runnable completion);
 
   /** Returns the node's memory for rows, divided by the number of partitions that it leads. */
   long getRowBytesPerLeader();

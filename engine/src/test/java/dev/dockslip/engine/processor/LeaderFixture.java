@@ -289,7 +289,7 @@ public final class LeaderFixture {
     }
 
     @Override
-    public boolean loadRows(List<byte[]> keys, Runnable completion) {
+    public boolean loadRows(List<byte[]> keys, long maxBytes, Runnable completion) {
       loadListener.run();
       return !areRowsCold || !loadCompletions.add(completion);
     }

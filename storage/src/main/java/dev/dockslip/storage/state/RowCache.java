@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -48,7 +49,7 @@ public final class RowCache implements RowReader {
   /** It also keeps this much free per changed byte, for the copies made during a checkpoint. */
   private static final double FREE_BYTES_PER_CHANGED_BYTE = 0.25;
 
-  /** The share of the memory that the values of one {@link RowLoad} may take. */
+  /** The share of the memory that the values of all unfinished {@link RowLoad}s may take. */
   private static final double MAX_LOAD_SHARE = 0.25;
 
   /** Changes below this share of the memory displace too little to be worth a checkpoint. */
@@ -57,6 +58,7 @@ public final class RowCache implements RowReader {
   /** Without a margin, each evicted slab would delay the next checkpoint, and so evict another. */
   private static final double PRIORITY_MARGIN = 1.25;
 
+  private final AtomicLong loadedBytes = new AtomicLong();
   private final int[] prefetchHashes = new int[PREFETCH_BATCH_SIZE];
 
   private final PartitionStore store;
@@ -160,6 +162,11 @@ public final class RowCache implements RowReader {
 
   /** Returns the reads of those point rows with {@code keys} that are not in memory, if any. */
   public @Nullable RowLoad createLoad(List<byte[]> keys) {
+    return createLoad(keys, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #createLoad(List)}, but ends with the row that reaches {@code maxReadBytes}. */
+  public @Nullable RowLoad createLoad(List<byte[]> keys, long maxReadBytes) {
     List<byte[]> missingKeys = new ArrayList<>();
     Set<Integer> missingHashes = new HashSet<>();
     for (int start = 0; start < keys.size(); start += PREFETCH_BATCH_SIZE) {
@@ -177,11 +184,18 @@ public final class RowCache implements RowReader {
     }
     return missingKeys.isEmpty()
         ? null
-        : new RowLoad(store, missingKeys, orderedRows, (long) (MAX_LOAD_SHARE * maxBytes));
+        : new RowLoad(
+            store,
+            missingKeys,
+            orderedRows,
+            loadedBytes,
+            (long) (MAX_LOAD_SHARE * maxBytes),
+            maxReadBytes);
   }
 
   /** Keeps the rows of a load whose reads have all ended, unless they may have changed since. */
   public void finishLoad(RowLoad load) {
+    load.releaseBytes();
     // A row that has changed since the load began is still in the table, unless a checkpoint began.
     if (load.hasFailed || !load.activeChanges.equals(orderedRows)) {
       return;

@@ -20,16 +20,31 @@ public final class RowLoad {
 
   private final PartitionStore store;
   private final AtomicInteger nextIndex = new AtomicInteger();
-  private final AtomicLong remainingBytes;
+  private final AtomicLong retainedBytes;
+  private final long maxRetainedBytes;
+  private final AtomicLong unreadBytes;
 
-  /** Retains values of at most {@code maxBytes}, because a key does not tell its row's size. */
-  RowLoad(PartitionStore store, List<byte[]> keys, OrderedRowChanges activeChanges, long maxBytes) {
+  /**
+   * A key does not tell its row's size, so both limits apply as the rows arrive.
+   *
+   * @param retainedBytes what the cache's unfinished loads retain together
+   * @param maxReadBytes the load skips its other rows once it has read this much
+   */
+  RowLoad(
+      PartitionStore store,
+      List<byte[]> keys,
+      OrderedRowChanges activeChanges,
+      AtomicLong retainedBytes,
+      long maxRetainedBytes,
+      long maxReadBytes) {
     this.store = store;
     this.keys = keys;
     this.activeChanges = activeChanges;
     values = new byte[keys.size()][];
     isRetained = new boolean[keys.size()];
-    remainingBytes = new AtomicLong(maxBytes);
+    this.retainedBytes = retainedBytes;
+    this.maxRetainedBytes = maxRetainedBytes;
+    unreadBytes = new AtomicLong(maxReadBytes);
   }
 
   public int getRowCount() {
@@ -50,14 +65,29 @@ public final class RowLoad {
     try {
       if (index < keys.size()) {
         byte[] value = store.get(keys.get(index));
-        if (value == null || remainingBytes.addAndGet(-value.length) >= 0) {
+        int size = value == null ? 0 : value.length;
+        if (retainedBytes.addAndGet(size) <= maxRetainedBytes || value == null) {
           values[index] = value;
           isRetained[index] = true;
+        } else {
+          retainedBytes.addAndGet(-size);
+        }
+        if (unreadBytes.addAndGet(-size) <= 0) {
+          nextIndex.set(keys.size());
         }
       }
     } catch (IllegalStateException | StateStoreException _) {
       hasFailed = true;
       nextIndex.set(keys.size());
     }
+  }
+
+  /** Returns the retained bytes to the budget of all loads. Called once, after the last read. */
+  void releaseBytes() {
+    long byteCount = 0;
+    for (byte[] value : values) {
+      byteCount += value == null ? 0 : value.length;
+    }
+    retainedBytes.addAndGet(-byteCount);
   }
 }

@@ -98,6 +98,40 @@ final class RowCacheTest {
     rows.forEach((key, value) -> assertThat(getValue(limited, key)).isEqualTo(value));
   }
 
+  @Test
+  void unfinishedLoadsShareOneBudget() {
+    List<byte[]> keys = writeLargeRows();
+    RowCache limited = new RowCache(store, 42_000, _ -> false);
+    RowLoad first = limited.createLoad(keys.subList(0, 8));
+    RowLoad second = limited.createLoad(keys.subList(8, 16));
+
+    assertThat(List.of(countRetainedRows(first), countRetainedRows(second)))
+        .containsExactly(8L, 2L);
+    limited.finishLoad(first);
+    limited.finishLoad(second);
+
+    assertThat(countRetainedRows(limited.createLoad(keys.subList(16, 100)))).isEqualTo(10);
+  }
+
+  @Test
+  void loadEndsWithTheRowThatReachesItsLimit() {
+    assertThat(countRetainedRows(cache.createLoad(writeLargeRows(), 2500))).isEqualTo(3);
+  }
+
+  private List<byte[]> writeLargeRows() {
+    Map<String, String> rows = new HashMap<>();
+    IntStream.range(0, 100).forEach(key -> rows.put(POINT + key, "v".repeat(1000)));
+    writeRows(store, 1, rows);
+    return rows.keySet().stream().map(TestRows::toBytes).toList();
+  }
+
+  private static long countRetainedRows(RowLoad load) {
+    while (load.hasUnclaimedRows()) {
+      load.readNextRow();
+    }
+    return Arrays.stream(load.values).filter(Objects::nonNull).count();
+  }
+
   /** Keys of a narrow hash range would form one probe sequence in any table that takes them. */
   @Test
   void firstPageOfAListingSpreadsOverAllHashes() {
