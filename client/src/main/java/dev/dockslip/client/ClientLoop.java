@@ -29,6 +29,11 @@ final class ClientLoop {
     void onTick(long nowNanos);
 
     void onClientClose(DockslipException cause);
+
+    /** Returns whether a closing client needs this activity for its last requests. */
+    default boolean isTransport() {
+      return false;
+    }
   }
 
   private final EventLoop eventLoop;
@@ -38,6 +43,7 @@ final class ClientLoop {
   private final AtomicInteger operationCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
   private volatile @Nullable Thread thread;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean closed;
 
   ClientLoop(EventLoop eventLoop, RandomGenerator random) {
@@ -156,12 +162,27 @@ final class ClientLoop {
   }
 
   /** Ends every activity. Thread-safe and idempotent. */
-  synchronized void close() {
+  void close() {
+    var unused = closeAfter(() -> CompletableFuture.completedFuture(null));
+  }
+
+  /**
+   * Ends every activity, and the transports only after {@code lastOperation}, which runs on the
+   * loop. Thread-safe and idempotent.
+   */
+  synchronized CompletableFuture<Void> closeAfter(Supplier<CompletableFuture<Void>> lastOperation) {
     if (!closed) {
       closed = true;
       eventLoop.execute(
-          () -> forEachActivity(activity -> activity.onClientClose(createClosedException())));
+          () -> {
+            try {
+              closeActivities(/* includesTransports= */ false);
+            } finally {
+              var unused = lastOperation.get().thenRunAsync(this::terminate, eventLoop::execute);
+            }
+          });
     }
+    return termination.copy();
   }
 
   static <T> T awaitResult(CompletableFuture<T> result) {
@@ -184,9 +205,27 @@ final class ClientLoop {
         DockslipException.Reason.INTERRUPTED, "interrupted while waiting for the client");
   }
 
+  private void terminate() {
+    try {
+      closeActivities(/* includesTransports= */ true);
+    } finally {
+      termination.complete(null);
+    }
+  }
+
+  private void closeActivities(boolean includesTransports) {
+    forEachActivity(
+        activity -> {
+          if (includesTransports || !activity.isTransport()) {
+            activity.onClientClose(createClosedException());
+            removeActivity(activity);
+          }
+        });
+  }
+
   private void runTick() {
     thread = Thread.currentThread();
-    if (!closed) {
+    if (!termination.isDone()) {
       eventLoop.schedule(TICK_INTERVAL.toNanos(), this::runTick);
       long nowNanos = getNanoTime();
       forEachActivity(activity -> activity.onTick(nowNanos));

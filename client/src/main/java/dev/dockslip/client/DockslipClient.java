@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +39,13 @@ public final class DockslipClient implements AutoCloseable {
   private final ClientLoop loop;
   private final Router router;
   private final PreviewWatches previewWatches;
-  private final Runnable releaseEventLoop;
 
-  private DockslipClient(Router router, Runnable releaseEventLoop) {
+  /** Null if the event loop is the caller's. */
+  private final @Nullable NettyEventLoop ownEventLoop;
+
+  private DockslipClient(Router router, @Nullable NettyEventLoop ownEventLoop) {
     this.router = router;
-    this.releaseEventLoop = releaseEventLoop;
+    this.ownEventLoop = ownEventLoop;
     loop = router.getLoop();
     previewWatches = new PreviewWatches(router);
     router.addObserver(previewWatches);
@@ -78,7 +81,7 @@ public final class DockslipClient implements AutoCloseable {
               settings.credentials() == null
                   ? new NettyNetwork(eventLoop)
                   : settings.credentials().createNetwork(eventLoop),
-              eventLoop::close));
+              eventLoop));
     } catch (RuntimeException exception) {
       eventLoop.close();
       throw exception;
@@ -110,7 +113,7 @@ public final class DockslipClient implements AutoCloseable {
       Network network,
       RandomGenerator random) {
     return startDiscovery(
-        addresses, settings, new ClientLoop(eventLoop, random), network, () -> {});
+        addresses, settings, new ClientLoop(eventLoop, random), network, /* ownEventLoop= */ null);
   }
 
   public Placement getPlacement() {
@@ -177,8 +180,27 @@ public final class DockslipClient implements AutoCloseable {
       String idempotencyKey,
       List<String> previousIdempotencyKeys,
       Duration maxWait) {
-    return IdempotentSubmission.start(
-        router, submission, idempotencyKey, previousIdempotencyKeys, maxWait);
+    StagedInputs staged = router.stageInputs(List.of(submission), /* stallNanos= */ () -> 0);
+    CompletableFuture<Outcome> outcome =
+        staged.submitEvent(0, idempotencyKey, previousIdempotencyKeys, maxWait, () -> {});
+    var unused = outcome.whenComplete((value, failure) -> staged.releaseInput(0));
+    return outcome;
+  }
+
+  /**
+   * Gives {@code submissions} their submit time now, for a gateway that has received them and
+   * cannot submit them yet. Timers wait for them as for buffered input. Close the result.
+   *
+   * @param stallNanos returns, on the event loop, for how long the caller has made no progress.
+   *     Beyond {@code timers.grace-period}, timers fire with incomplete inputs instead of waiting
+   */
+  public StagedInputs stageInputs(List<Submission> submissions, LongSupplier stallNanos) {
+    return router.stageInputs(List.copyOf(submissions), stallNanos);
+  }
+
+  /** Returns whether no input is staged, unaccepted or waiting for its outcome in a producer. */
+  public CompletableFuture<Boolean> checkDrained() {
+    return loop.startOperation(result -> result.complete(router.getInputReporter().isDrained()));
   }
 
   /** Returns single requests on a subscription, as an alternative to {@link #subscribe}. */
@@ -277,13 +299,29 @@ public final class DockslipClient implements AutoCloseable {
   }
 
   /**
-   * Ends all connections at once. Close producers and consumers first: pending inputs complete as
-   * unknown or not applied, and unacknowledged emits will be delivered again.
+   * Like {@link #closeAsync}. It waits for the end, unless it is called on the event loop or that
+   * loop is the caller's.
    */
   @Override
   public void close() {
-    loop.close();
-    releaseEventLoop.run();
+    CompletableFuture<Void> termination = closeAsync();
+    if (ownEventLoop != null && !ownEventLoop.isCurrentThread()) {
+      termination.join();
+      ownEventLoop.close();
+    }
+  }
+
+  /**
+   * Ends all work at once. Close producers and consumers first: pending inputs complete as unknown
+   * or not applied, and unacknowledged emits will be delivered again. A client that has submitted
+   * then tells the partitions not to wait for it, for at most 5 s, and ends its connections.
+   */
+  public CompletableFuture<Void> closeAsync() {
+    CompletableFuture<Void> termination = router.close();
+    NettyEventLoop eventLoop = ownEventLoop;
+    return eventLoop == null
+        ? termination
+        : termination.thenRun(() -> eventLoop.execute(eventLoop::close));
   }
 
   private OutputConsumer startConsumer(Delivery<?> delivery) {
@@ -295,7 +333,7 @@ public final class DockslipClient implements AutoCloseable {
       ClientSettings settings,
       ClientLoop loop,
       Network network,
-      Runnable releaseEventLoop) {
+      @Nullable NettyEventLoop ownEventLoop) {
     List<String> seedAddresses = List.copyOf(addresses);
     if (seedAddresses.isEmpty()) {
       loop.close();
@@ -307,7 +345,7 @@ public final class DockslipClient implements AutoCloseable {
               metadata -> {
                 Router router = new Router(loop, network, settings, metadata);
                 router.start();
-                result.complete(new DockslipClient(router, releaseEventLoop));
+                result.complete(new DockslipClient(router, ownEventLoop));
               };
           Consumer<DockslipException> onFailure =
               cause -> {

@@ -11,31 +11,49 @@ import java.util.concurrent.CompletableFuture;
 /** One event that its partition deduplicates by an idempotency key, without a producer. */
 final class IdempotentSubmission {
   private final Router router;
-  private final InputReporter reporter;
   private final Request.SubmitEvent request;
   private final CompletableFuture<Outcome> result;
   private final PartitionCall<Response.Submitted> call;
 
+  /** Ends the timers' wait for the event. */
+  private final Runnable release;
+
+  private boolean isAccepted;
+
   private IdempotentSubmission(
-      Router router, Request.SubmitEvent request, CompletableFuture<Outcome> result) {
+      Router router,
+      Request.SubmitEvent request,
+      CompletableFuture<Outcome> result,
+      Runnable release,
+      Runnable onAcceptance) {
     this.router = router;
     this.request = request;
     this.result = result;
-    reporter = router.getInputReporter();
-    reporter.start();
+    this.release = release;
     call =
         new PartitionCall<>(
             router, request, Response.Submitted.class, this::handleAnswer, this::handleFailure);
     call.disableOverloadRetries();
+    call.setAcceptanceListener(
+        () -> {
+          if (!isAccepted) {
+            isAccepted = true;
+            release.run();
+            onAcceptance.run();
+          }
+        });
   }
 
-  /** Thread-safe. */
+  /** See {@link StagedInputs#submitEvent}. Thread-safe. */
   static CompletableFuture<Outcome> start(
       Router router,
-      Submission submission,
+      StagedInputs staged,
+      int index,
       String idempotencyKey,
       List<String> previousIdempotencyKeys,
-      Duration maxWait) {
+      Duration maxWait,
+      Runnable onAcceptance) {
+    Submission submission = staged.getSubmission(index);
     router.checkKeyType(submission.keyType());
     Limits.checkKey("idempotency key", idempotencyKey);
     Limits.checkPreviousIdempotencyKeys(previousIdempotencyKeys);
@@ -44,12 +62,9 @@ final class IdempotentSubmission {
       throw new IllegalArgumentException(
           "submission has position " + submission.position() + ", which only a producer can use");
     }
-    int partition = router.findPartition(submission.key());
-    InputReporter reporter = router.getInputReporter();
-    Object id = new Object();
     var request =
         new Request.SubmitEvent(
-            partition,
+            router.findPartition(submission.key()),
             submission.keyType(),
             submission.key(),
             idempotencyKey,
@@ -57,27 +72,32 @@ final class IdempotentSubmission {
             submission.payload(),
             maxWait.toMillis(),
             submission.traceContext(),
-            reporter.addSingleEvent(id, submission));
+            staged.getSubmitNanos());
     Duration timeout = router.getRequestTimeout().plus(maxWait);
-    CompletableFuture<Outcome> outcome =
-        router
-            .getLoop()
-            .startOperation(
-                result -> new IdempotentSubmission(router, request, result).call.start(timeout));
-    var unused =
-        outcome.whenComplete((value, failure) -> reporter.removeSingleEvent(id, submission.key()));
-    return outcome;
+    Runnable release = () -> staged.releaseInput(index);
+    return router
+        .getLoop()
+        .startOperation(
+            result ->
+                new IdempotentSubmission(router, request, result, release, onAcceptance)
+                    .call.start(timeout));
   }
 
   private void handleAnswer(Response.Submitted answer) {
+    release.run();
     result.complete(Outcome.fromResult(new InputResult(0, answer.status(), answer.detail())));
   }
 
   private void handleFailure(DockslipException cause) {
     DockslipException.Reason reason = cause.getReason();
-    if (reason == DockslipException.Reason.OVERLOADED
-        || reason == DockslipException.Reason.TIMEOUT) {
-      reporter.recordDelay(router.findPartition(request.key()), request.submitNanos());
+    if (reason == DockslipException.Reason.CONFLICT) {
+      release.run();
+    } else if (!isAccepted
+        && (reason == DockslipException.Reason.OVERLOADED
+            || reason == DockslipException.Reason.TIMEOUT)) {
+      router
+          .getInputReporter()
+          .recordDelay(router.findPartition(request.key()), request.submitNanos());
     }
     if (reason != DockslipException.Reason.CONFLICT && call.hasUnansweredAttempt()) {
       result.complete(new Outcome(Outcome.Status.UNKNOWN, null, cause.getMessage()));

@@ -232,7 +232,7 @@ final class InputLedger {
     PendingInput oldest;
     while (acceptedBytes > maxBytes
         && (oldest = findOldestAccepted()) != null
-        && oldest.getSubmitTimeNanos() - cutoffNanos <= 0) {
+        && oldest.getQueueTimeNanos() - cutoffNanos <= 0) {
       acceptedInputs.remove(oldest.getPosition());
       acceptedBytes -= oldest.getCost();
       releaseBytes.accept(oldest.getCost());

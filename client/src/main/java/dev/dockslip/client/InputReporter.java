@@ -3,123 +3,99 @@ package dev.dockslip.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.protocol.message.BufferedKey;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Tells the partitions which input this client holds for them, so that timers fire in order with
- * it. The client is registered with all partitions from its first producer or single event until it
- * is closed.
+ * it.
  */
 final class InputReporter {
   /** The time after which a caller that was blocked or refused counts as having caught up. */
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Exceeds the interval between calls of {@link #onTick}. */
-  private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private final class PartitionState implements Route.Observer {
-    final Route route;
-
-    boolean needsRegistration = true;
-    boolean hasDelay;
-    long delayStartNanos;
-    long delayEndNanos;
-
-    PartitionState(Route route) {
-      this.route = route;
-    }
-
-    @Override
-    public void onRouteReset() {
-      needsRegistration = true;
-      sendRegistration();
-    }
-
-    void sendRegistration() {
-      if (needsRegistration && route.isConnected()) {
-        needsRegistration = false;
-        sendRequest(
-            new Request.RegisterClient(route.getPartition(), clientId, /* isRegistered= */ true));
-      }
-    }
-
-    void sendRequest(Request.ToPartition request) {
-      if (route.isConnected()) {
-        route.send(request, response -> needsRegistration |= response instanceof Response.Failure);
-      }
-    }
-  }
-
-  /** An unanswered single event, with the {@link Placement#hashKey} of its key. */
-  private record SingleEvent(long placementHash, BufferedKey key) {}
-
-  private final ClientLoop loop;
-  private final Map<Integer, PartitionState> statesByPartition = new LinkedHashMap<>();
-  private final Supplier<Placement> placementSupplier;
+  /**
+   * A source is stalled if its watermark is older, or if this process has paused for longer. That
+   * exceeds the interval between calls of {@link #onTick}.
+   */
+  private static final long MAX_SOURCE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * By founding partition, so that no split moves one, and oldest first. Each map guards itself.
+   * Input from {@code startNanos} on has been kept out of the client, and may come until {@code
+   * endNanos}.
    */
-  private final Map<Integer, Map<Object, SingleEvent>> singleEvents = new HashMap<>();
+  private record Delay(long startNanos, long endNanos) {}
 
+  private record ReceivedQuery(NodeLink link, Response.InputQuery query, long arrivalNanos) {}
+
+  private final ClientLoop loop;
+  private final Supplier<Placement> placementSupplier;
+  private final Map<Integer, Route> routesByPartition;
+  private final ClientRegistration registration;
+  private final StagedInputIndex stagedIndex = new StagedInputIndex();
   private final Set<ProducerSession> producers = new LinkedHashSet<>();
+  private final Map<Integer, Delay> delaysByPartition = new HashMap<>();
+
+  /** See {@link Producer#advanceSourceWatermark}. */
+  private final Map<ProducerSession, Long> sourceWatermarkNanos = new LinkedHashMap<>();
+
+  /** The queries that wait for a source's watermark to pass their arrival, oldest first. */
+  private final ArrayDeque<ReceivedQuery> unansweredQueries = new ArrayDeque<>();
 
   private volatile boolean hasSource;
   private long lastRunNanos;
 
-  /** 0 until the client registers. */
-  private long clientId;
-
-  InputReporter(ClientLoop loop, Iterable<Route> routes, Supplier<Placement> placementSupplier) {
-    this.placementSupplier = placementSupplier;
-    placementSupplier
-        .get()
-        .listFoundingPartitions()
-        .forEach(partition -> singleEvents.put(partition.id(), new LinkedHashMap<>()));
+  /** {@code routesByPartition} is the router's, which follows splits. */
+  InputReporter(
+      ClientLoop loop,
+      Map<Integer, Route> routesByPartition,
+      Supplier<Placement> placementSupplier) {
     this.loop = loop;
+    this.routesByPartition = routesByPartition;
+    this.placementSupplier = placementSupplier;
+    registration = new ClientRegistration(loop, routesByPartition.values());
     lastRunNanos = loop.getNanoTime();
-    routes.forEach(route -> statesByPartition.put(route.getPartition(), new PartitionState(route)));
   }
 
   /** Registers the client, unless it has done so. */
   void start() {
-    if (clientId == 0) {
-      clientId = loop.createCommandId();
-      for (PartitionState state : statesByPartition.values()) {
-        state.route.addObserver(state);
-        state.sendRegistration();
-      }
+    registration.register();
+  }
+
+  /** Like {@link #start}, but thread-safe. */
+  void requestStart() {
+    if (registration.getClientId() == 0) {
+      loop.execute(this::start);
     }
+  }
+
+  /** Thread-safe. */
+  StagedInputIndex getStagedIndex() {
+    return stagedIndex;
   }
 
   /** See {@link Router.NodeObserver#onSplit}. */
   void onSplit(Route parent, Route child) {
-    PartitionState inherited = getState(parent.getPartition());
-    PartitionState state = new PartitionState(child);
-    state.hasDelay = inherited.hasDelay;
-    state.delayStartNanos = inherited.delayStartNanos;
-    state.delayEndNanos = inherited.delayEndNanos;
-    statesByPartition.put(child.getPartition(), state);
-    if (clientId != 0) {
-      child.addObserver(state);
+    Delay inherited = delaysByPartition.get(parent.getPartition());
+    if (inherited != null) {
+      delaysByPartition.put(child.getPartition(), inherited);
     }
+    stagedIndex.clearIndex();
+    registration.addChild(child);
   }
 
-  /** Repeats the registrations that were refused. */
   void onTick() {
-    detectPause();
-    if (clientId != 0) {
-      statesByPartition.values().forEach(PartitionState::sendRegistration);
-    }
+    registration.onTick();
+    answerQueries();
   }
 
   /**
@@ -130,17 +106,24 @@ final class InputReporter {
     hasSource = true;
   }
 
-  /**
-   * Makes one attempt to unregister, unless the client reads a source. Otherwise a partition
-   * forgets the silent client later.
-   */
-  void close() {
-    if (clientId != 0 && !hasSource) {
-      statesByPartition.forEach(
-          (partition, state) ->
-              state.sendRequest(
-                  new Request.RegisterClient(partition, clientId, /* isRegistered= */ false)));
+  /** Takes in that {@code producer} has submitted all that its source had at {@code readNanos}. */
+  void advanceSourceWatermark(ProducerSession producer, long readNanos) {
+    if (producers.contains(producer)) {
+      long previousNanos = sourceWatermarkNanos.getOrDefault(producer, readNanos);
+      sourceWatermarkNanos.put(producer, Math.max(previousNanos, readNanos));
+      // The events of a stall have later submit times, and may still wait behind due timers.
+      if (loop.getNanoTime() - previousNanos > MAX_SOURCE_GAP_NANOS) {
+        recordDelayOfAllPartitions(previousNanos);
+      }
+      answerQueries();
     }
+  }
+
+  /**
+   * Unregisters the client, unless it reads a source. See {@link ClientRegistration#unregister}.
+   */
+  CompletableFuture<Void> close() {
+    return hasSource ? CompletableFuture.completedFuture(null) : registration.unregister();
   }
 
   void addProducer(ProducerSession producer) {
@@ -149,25 +132,9 @@ final class InputReporter {
 
   void removeProducer(ProducerSession producer) {
     producers.remove(producer);
-  }
-
-  /** Returns the submit time of a single event that {@code id} identifies. Thread-safe. */
-  long addSingleEvent(Object id, Submission submission) {
-    long keyHash = BufferedKey.hashKey(submission.keyType(), submission.key());
-    long placementHash = Placement.hashKey(submission.key());
-    Map<Object, SingleEvent> events = getSingleEvents(placementHash);
-    synchronized (events) {
-      long submitNanos = loop.getNanoTime();
-      events.put(id, new SingleEvent(placementHash, new BufferedKey(keyHash, submitNanos)));
-      return submitNanos;
-    }
-  }
-
-  /** Thread-safe. */
-  void removeSingleEvent(Object id, String key) {
-    Map<Object, SingleEvent> events = getSingleEvents(Placement.hashKey(key));
-    synchronized (events) {
-      events.remove(id);
+    Long readNanos = sourceWatermarkNanos.remove(producer);
+    if (readNanos != null) {
+      recordDelayOfAllPartitions(readNanos);
     }
   }
 
@@ -176,11 +143,39 @@ final class InputReporter {
    * its caller. That lowers the watermark until what the caller submits next has been accepted.
    */
   void recordDelay(int partition, long startNanos) {
-    PartitionState state = getState(partition);
-    state.delayStartNanos =
-        state.hasDelay ? Math.min(state.delayStartNanos, startNanos) : startNanos;
-    state.delayEndNanos = loop.getNanoTime() + RETRY_NANOS;
-    state.hasDelay = true;
+    Delay previous = delaysByPartition.get(partition);
+    delaysByPartition.put(
+        partition,
+        new Delay(
+            previous == null ? startNanos : Math.min(previous.startNanos(), startNanos),
+            loop.getNanoTime() + RETRY_NANOS));
+  }
+
+  void recordDelayOfAllPartitions(long startNanos) {
+    routesByPartition.keySet().forEach(partition -> recordDelay(partition, startNanos));
+  }
+
+  void handleQuery(NodeLink link, Response.InputQuery query) {
+    unansweredQueries.add(new ReceivedQuery(link, query, loop.getNanoTime()));
+    answerQueries();
+  }
+
+  private void answerQueries() {
+    detectPause();
+    while (!unansweredQueries.isEmpty()
+        && !awaitsSource(unansweredQueries.element().arrivalNanos())) {
+      answerQuery(unansweredQueries.remove());
+    }
+  }
+
+  /** Returns whether a source that is not stalled has yet to be read up to {@code timeNanos}. */
+  private boolean awaitsSource(long timeNanos) {
+    for (long readNanos : sourceWatermarkNanos.values()) {
+      if (readNanos < timeNanos && loop.getNanoTime() - readNanos <= MAX_SOURCE_GAP_NANOS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -188,21 +183,36 @@ final class InputReporter {
    * node's clock, and its receiver takes that for a sample. A change of the route registers the
    * client again, which causes a new query.
    */
-  void answerQuery(NodeLink link, Response.InputQuery query) {
-    PartitionState state = getState(query.partition());
-    if (!state.route.isConnectedBy(link)) {
+  private void answerQuery(ReceivedQuery received) {
+    int partition = received.query().partition();
+    Route route = requireNonNull(routesByPartition.get(partition), "unknown partition");
+    if (!route.isConnectedBy(received.link())) {
       return;
     }
-    detectPause();
-    // Read first: an input that the report misses has a later submit time.
-    InputReport report = new InputReport(query, loop.getNanoTime());
+    // An input that the report misses has a later submit time. One that moves from the staged
+    // inputs to a producer meanwhile is found in one of them.
+    InputReport report = new InputReport(received.query(), received.arrivalNanos());
+    stagedIndex.reportInputs(report, placementSupplier.get());
     producers.forEach(producer -> producer.reportInputs(report));
-    reportSingleEvents(state.route, report);
-    state.hasDelay &= report.getOldestNanos() < state.delayEndNanos;
-    if (state.hasDelay) {
-      report.addDelayedInputs(state.delayStartNanos);
+    sourceWatermarkNanos.values().forEach(report::addDelayedInputs);
+    Delay delay = delaysByPartition.get(partition);
+    if (delay != null && report.getOldestNanos() < delay.endNanos()) {
+      report.addDelayedInputs(delay.startNanos());
+    } else {
+      delaysByPartition.remove(partition);
     }
-    state.sendRequest(report.createRequest(clientId));
+    if (isIdle()) {
+      report.addSourceTime(Request.ReportInputs.IDLE_SOURCE_TIME);
+    }
+    registration.sendReport(report.createRequest(registration.getClientId()));
+  }
+
+  private boolean isIdle() {
+    return !hasSource && delaysByPartition.isEmpty() && isDrained();
+  }
+
+  boolean isDrained() {
+    return stagedIndex.isEmpty() && producers.stream().allMatch(ProducerSession::isIdle);
   }
 
   /**
@@ -211,40 +221,9 @@ final class InputReporter {
    */
   private void detectPause() {
     long nowNanos = loop.getNanoTime();
-    if (hasSource && nowNanos - lastRunNanos > MIN_PAUSE_NANOS) {
-      statesByPartition.keySet().forEach(partition -> recordDelay(partition, lastRunNanos));
+    if (hasSource && nowNanos - lastRunNanos > MAX_SOURCE_GAP_NANOS) {
+      recordDelayOfAllPartitions(lastRunNanos);
     }
     lastRunNanos = nowNanos;
-  }
-
-  private void reportSingleEvents(Route route, InputReport report) {
-    Placement placement = placementSupplier.get();
-    Map<Object, SingleEvent> events = getSingleEvents(route.getFirstHash());
-    Map<Long, BufferedKey> keysByHash = new LinkedHashMap<>();
-    synchronized (events) {
-      for (SingleEvent event : events.values()) {
-        if (placement.findPartitionByHash(event.placementHash()).id() == route.getPartition()) {
-          keysByHash.putIfAbsent(event.key().keyHash(), event.key());
-          if (report.query.keyHashes().isEmpty()) {
-            break;
-          }
-        }
-      }
-    }
-    if (!keysByHash.isEmpty()) {
-      report.addBufferedInputs(
-          keysByHash.values().iterator().next().submitNanos(), keysByHash::get);
-    }
-  }
-
-  private Map<Object, SingleEvent> getSingleEvents(long placementHash) {
-    Placement placement = placementSupplier.get();
-    return requireNonNull(
-        singleEvents.get(
-            placement.getFoundingAncestor(placement.findPartitionByHash(placementHash)).id()));
-  }
-
-  private PartitionState getState(int partition) {
-    return requireNonNull(statesByPartition.get(partition), "unknown partition");
   }
 }

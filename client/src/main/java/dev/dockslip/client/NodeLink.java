@@ -6,6 +6,7 @@ import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
@@ -183,6 +184,11 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   }
 
   @Override
+  public boolean isTransport() {
+    return true;
+  }
+
+  @Override
   public void onClientClose(DockslipException cause) {
     stop();
   }
@@ -217,6 +223,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       } else {
         disconnect("refused a frame: " + failure.message());
       }
+    } else if (response instanceof Response.InputsCompleted completed
+        && completed.producer().equals(Response.InputsCompleted.SINGLE_EVENT_PRODUCER)) {
+      handleAcceptance(completed);
     } else if (ready && response instanceof Response.Metadata metadata) {
       adoptMetadata(metadata);
     } else if (ready) {
@@ -237,6 +246,16 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
       String tlsFailure = source.getTlsFailure();
       disconnect(
           tlsFailure == null ? "refused or closed the connection" : "failed in TLS: " + tlsFailure);
+    }
+  }
+
+  /** Passes {@code notification} to the callback of its single event, ahead of the answer. */
+  private void handleAcceptance(Response.InputsCompleted notification) {
+    for (InputResult result : notification.results()) {
+      PendingRequest pending = pendingRequests.get(result.position());
+      if (pending != null && pending.request() instanceof Request.SubmitEvent) {
+        pending.callback().accept(notification);
+      }
     }
   }
 

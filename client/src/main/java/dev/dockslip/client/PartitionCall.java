@@ -34,6 +34,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   private boolean inFlight;
   private boolean finished;
   private boolean retriesOverload = true;
+  private Runnable onAcceptance = () -> {};
   private int unansweredAttemptCount;
   private @Nullable String overloadMessage;
 
@@ -65,6 +66,11 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   /** Makes a refusal for overload end the call. */
   void disableOverloadRetries() {
     retriesOverload = false;
+  }
+
+  /** Has {@code listener} run when an attempt of a single event is accepted before its answer. */
+  void setAcceptanceListener(Runnable listener) {
+    onAcceptance = listener;
   }
 
   /** Returns whether an attempt may have taken effect without the client learning of it. */
@@ -132,6 +138,12 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   }
 
   private void handleResponse(Response response) {
+    if (response instanceof Response.InputsCompleted) {
+      if (!finished) {
+        onAcceptance.run();
+      }
+      return;
+    }
     inFlight = false;
     unansweredAttemptCount--;
     if (finished) {

@@ -195,7 +195,7 @@ final class PartitionSender implements Route.Observer {
     long cutoffNanos = nowNanos - timeout.toNanos();
     ledger.expireAccepted(cutoffNanos, /* maxBytes= */ 0);
     PendingInput unaccepted = findOldestUnaccepted();
-    if (unaccepted != null && unaccepted.getSubmitTimeNanos() - cutoffNanos <= 0) {
+    if (unaccepted != null && unaccepted.getQueueTimeNanos() - cutoffNanos <= 0) {
       session.fail(
           new DockslipException(
               DockslipException.Reason.TIMEOUT,
@@ -209,7 +209,7 @@ final class PartitionSender implements Route.Observer {
     }
     PendingInput accepted = ledger.findOldestAccepted();
     if (accepted != null
-        && nowNanos - accepted.getSubmitTimeNanos() >= QUERY_INTERVAL_NANOS
+        && nowNanos - accepted.getQueueTimeNanos() >= QUERY_INTERVAL_NANOS
         && nowNanos - lastQueryTimeNanos >= QUERY_INTERVAL_NANOS) {
       lastQueryTimeNanos = nowNanos;
       ledger.queryOldestAccepted();

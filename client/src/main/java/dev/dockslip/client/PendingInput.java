@@ -14,12 +14,14 @@ final class PendingInput {
   private static final byte[] NO_PAYLOAD = {};
 
   private final CompletableFuture<Outcome> future;
+  private final long queueTimeNanos;
   private Input input;
 
   /** A final outcome for this position that preceded the answer to the input's batch. */
   private @Nullable Outcome earlyOutcome;
 
-  PendingInput(Input input, CompletableFuture<Outcome> future) {
+  PendingInput(Input input, long queueTimeNanos, CompletableFuture<Outcome> future) {
+    this.queueTimeNanos = queueTimeNanos;
     this.input = input;
     this.future = future;
   }
@@ -48,6 +50,11 @@ final class PendingInput {
 
   long getSubmitTimeNanos() {
     return input.submitNanos();
+  }
+
+  /** Returns when the producer got the input, which starts its timeouts. */
+  long getQueueTimeNanos() {
+    return queueTimeNanos;
   }
 
   @Nullable Outcome getEarlyOutcome() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.PositionToken;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * flush or close reports it. If the checksum is not kept, it completes as {@code POSITION_USED}.
  */
 public final class Producer implements AutoCloseable {
+  private static final Duration MAX_SOURCE_AGE = Duration.ofDays(3650);
+
   private final Router router;
   private final ProducerBuffer buffer;
   private final ProducerSession session;
@@ -218,6 +221,21 @@ public final class Producer implements AutoCloseable {
     session.setSourceTime(SourceTimes.NO_TIME);
   }
 
+  /**
+   * Declares that every event that this producer's source held {@code age} ago has been submitted.
+   * Repeat this several times per second. From the first call on, timers wait until a call covers
+   * their due time. Once the latest declared time is over 1 s old, they fire instead, with that
+   * time as their {@linkplain dev.dockslip.api.FiredTimer#inputWatermark input watermark}, until 3
+   * s after the source has recovered. Unlike {@link #clearSourceTime}, this cannot outlast a stall.
+   */
+  public void advanceSourceWatermark(Duration age) {
+    Ranges.checkRange("age", age, Duration.ZERO, MAX_SOURCE_AGE);
+    InputReporter reporter = router.getInputReporter();
+    long readNanos = router.getLoop().getNanoTime() - age.toNanos();
+    reporter.recordSource();
+    router.getLoop().execute(() -> reporter.advanceSourceWatermark(session, readNanos));
+  }
+
   /** Submits {@code event} at the next position of the producer's own sequence. */
   public <E> CompletableFuture<Outcome> submit(KeyType<E> keyType, String key, E event) {
     return submit(Submission.of(keyType, key, event));
@@ -238,7 +256,12 @@ public final class Producer implements AutoCloseable {
    * @throws DockslipException if the producer has failed or is closed
    */
   public CompletableFuture<Outcome> submit(Submission submission) {
-    return requireNonNull(appendInput(submission, /* blocking= */ true));
+    return submitAt(submission, ProducerBuffer.NOW);
+  }
+
+  /** Like {@link #submit(Submission)}, for an event that has got its submit time earlier. */
+  CompletableFuture<Outcome> submitAt(Submission submission, long submitNanos) {
+    return requireNonNull(appendInput(submission, submitNanos, /* blocking= */ true));
   }
 
   /**
@@ -246,7 +269,7 @@ public final class Producer implements AutoCloseable {
    * position must be submitted again before any higher one.
    */
   public Optional<CompletableFuture<Outcome>> trySubmit(Submission submission) {
-    return Optional.ofNullable(appendInput(submission, /* blocking= */ false));
+    return Optional.ofNullable(appendInput(submission, ProducerBuffer.NOW, /* blocking= */ false));
   }
 
   /** Blocks for {@link #flushAsync}. */
@@ -281,9 +304,9 @@ public final class Producer implements AutoCloseable {
   }
 
   private @Nullable CompletableFuture<Outcome> appendInput(
-      Submission submission, boolean blocking) {
+      Submission submission, long submitNanos, boolean blocking) {
     router.checkKeyType(submission.keyType());
     Limits.checkKey("key", submission.key());
-    return buffer.appendInput(submission, blocking);
+    return buffer.appendInput(submission, submitNanos, blocking);
   }
 }

@@ -32,6 +32,9 @@ final class ProducerBuffer {
   /** A wake-up threshold that no queue reaches. */
   static final long NEVER = Long.MAX_VALUE;
 
+  /** A submit time that stands for the time at which the input is queued. */
+  static final long NOW = Long.MAX_VALUE;
+
   /** The unsent inputs of one partition. Guarded by the buffer's lock. */
   static final class PartitionQueue {
     private final ArrayDeque<PendingInput> inputs = new ArrayDeque<>();
@@ -56,6 +59,7 @@ final class ProducerBuffer {
   private final Condition spaceReleased = lock.newCondition();
   private long usedBytes;
   private long lastPosition;
+  private long lastSubmitNanos = Long.MIN_VALUE;
   private @Nullable Long blockedSinceNanos;
   private @Nullable DockslipException refusal;
   private volatile boolean hasSourcePositions;
@@ -96,7 +100,8 @@ final class ProducerBuffer {
   }
 
   /** Returns the input's future, or null if there is no room and {@code blocking} is false. */
-  @Nullable CompletableFuture<Outcome> appendInput(Submission submission, boolean blocking) {
+  @Nullable CompletableFuture<Outcome> appendInput(
+      Submission submission, long submitNanos, boolean blocking) {
     long keyHash = Placement.hashKey(submission.key());
     PartitionQueue queue;
     int cost =
@@ -121,6 +126,8 @@ final class ProducerBuffer {
         throw new DockslipException(refusal);
       }
       lastPosition = choosePosition(submission);
+      long nowNanos = loop.getNanoTime();
+      lastSubmitNanos = Math.max(lastSubmitNanos, Math.min(submitNanos, nowNanos));
       Input input =
           new Input(
               lastPosition,
@@ -128,8 +135,8 @@ final class ProducerBuffer {
               submission.key(),
               submission.payload(),
               submission.traceContext(),
-              loop.getNanoTime());
-      queue.inputs.add(new PendingInput(input, future));
+              lastSubmitNanos);
+      queue.inputs.add(new PendingInput(input, nowNanos, future));
       queue.queuedBytes += cost;
       queue.usedBytes += cost;
       usedBytes += cost;
@@ -232,6 +239,16 @@ final class ProducerBuffer {
       Long sinceNanos = blockedSinceNanos;
       blockedSinceNanos = lock.hasWaiters(spaceReleased) ? sinceNanos : null;
       return sinceNanos;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns whether every input has its outcome, and no caller has lacked room unreported. */
+  boolean isIdle() {
+    lock.lock();
+    try {
+      return usedBytes == 0 && blockedSinceNanos == null;
     } finally {
       lock.unlock();
     }

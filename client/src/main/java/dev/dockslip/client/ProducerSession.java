@@ -204,14 +204,15 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     sourceTimes.setTime(buffer.getLastPosition(), timeMillis);
   }
 
+  boolean isIdle() {
+    return buffer.isIdle();
+  }
+
   void reportInputs(InputReport report) {
     // Whatever waits behind a blocked caller may be for any partition.
     Long blockedSinceNanos = buffer.takeBlockedSinceNanos();
     if (blockedSinceNanos != null) {
-      senders
-          .keySet()
-          .forEach(
-              partition -> router.getInputReporter().recordDelay(partition, blockedSinceNanos));
+      router.getInputReporter().recordDelayOfAllPartitions(blockedSinceNanos);
     }
     // Read before the queue: an input submitted meanwhile has a higher position.
     long nextPosition = Math.min(buffer.getLastPosition(), Long.MAX_VALUE - 1) + 1;

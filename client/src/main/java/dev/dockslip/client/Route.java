@@ -101,6 +101,12 @@ final class Route {
     return link.equals(leaderLink);
   }
 
+  /** Returns false if the connections to at least half of the replicas have failed. */
+  boolean mayReachMajority() {
+    List<NodeLink> links = getReplicaLinks();
+    return 2 * links.stream().filter(link -> !link.hasFailed()).count() > links.size();
+  }
+
   void addObserver(Observer observer) {
     observers.add(observer);
   }

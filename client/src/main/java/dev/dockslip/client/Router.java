@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     keyTypes.addAll(metadata.keyTypes());
 
     updateRoutes();
-    inputReporter = new InputReporter(loop, routesByPartition.values(), this::getPlacement);
+    inputReporter = new InputReporter(loop, routesByPartition, this::getPlacement);
   }
 
   void start() {
@@ -96,6 +97,21 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   InputReporter getInputReporter() {
     return inputReporter;
+  }
+
+  /** See {@link DockslipClient#stageInputs}. Thread-safe. */
+  StagedInputs stageInputs(List<Submission> submissions, LongSupplier stallNanos) {
+    inputReporter.requestStart();
+    return inputReporter.getStagedIndex().addInputs(this, submissions, stallNanos);
+  }
+
+  /** See {@link DockslipClient#closeAsync}. Thread-safe. */
+  CompletableFuture<Void> close() {
+    return loop.closeAfter(
+        () -> {
+          observers.clear();
+          return inputReporter.close();
+        });
   }
 
   Duration getRequestTimeout() {
@@ -280,7 +296,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
         route.handleNotification(link, leader);
       }
     } else if (notification instanceof Response.InputQuery query) {
-      inputReporter.answerQuery(link, query);
+      inputReporter.handleQuery(link, query);
     } else if (notification instanceof Response.PlacementChanged change) {
       if (change.version() > announcedVersion) {
         announcedVersion = change.version();
@@ -313,9 +329,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   }
 
   @Override
+  public boolean isTransport() {
+    return true;
+  }
+
+  @Override
   public void onClientClose(DockslipException cause) {
-    // The links were started after this router, so they are still open.
-    inputReporter.close();
     loop.removeActivity(this);
   }
 

@@ -41,6 +41,8 @@ class InputLedgerTest {
 
   private static PendingInput createInput(long position) {
     return new PendingInput(
-        new Input(position, "item", "key", new byte[0], null), new CompletableFuture<>());
+        new Input(position, "item", "key", new byte[0], null),
+        /* queueTimeNanos= */ 0,
+        new CompletableFuture<>());
   }
 }

@@ -86,9 +86,7 @@ final class ClientConnections implements ConnectionListener {
       }
       Caller caller = new Caller(session, frame.requestId());
       if (request instanceof Request.ReportInputs report) {
-        session
-            .getClientClock()
-            .addSample(report.queryNanos(), report.reportNanos(), eventLoop.getNanoTime());
+        session.recordReport(report, eventLoop.getNanoTime());
       }
       switch (request) {
         case Request.ToPartition partitionRequest -> {

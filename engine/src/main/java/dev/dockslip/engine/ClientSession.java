@@ -2,15 +2,18 @@ package dev.dockslip.engine;
 
 import dev.dockslip.engine.input.ClientClock;
 import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.input.SharedReports;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.transport.Connection;
 
 /** One client connection. */
 final class ClientSession implements Session {
   private final Connection connection;
   private final ClientClock clientClock = new ClientClock();
+  private final SharedReports sharedReports = new SharedReports();
   private volatile boolean isOpen = true;
 
   ClientSession(Connection connection) {
@@ -50,6 +53,19 @@ final class ClientSession implements Session {
   @Override
   public ClientClock getClientClock() {
     return clientClock;
+  }
+
+  @Override
+  public SharedReports findSharedReports() {
+    return sharedReports;
+  }
+
+  /** Takes in an answer to a query of any partition, which arrived at {@code nowNanos}. */
+  void recordReport(Request.ReportInputs report, long nowNanos) {
+    clientClock.addSample(report.queryNanos(), report.reportNanos(), nowNanos);
+    if (report.queryNanos() <= nowNanos) {
+      sharedReports.recordReport(report);
+    }
   }
 
   void markClosed() {

@@ -130,6 +130,15 @@ final class KafkaSource implements Connector {
     checkNotCompacted();
     topicFingerprint = computeFingerprint(topic.topicId());
     Producer claim = openProducer("0", topic.partitions().size(), () -> {});
+    try (SourceWatermark watermark = new SourceWatermark(settings.name(), admin, claim)) {
+      watermark.start();
+      copyRecords(topic, claim, watermark);
+    }
+  }
+
+  private void copyRecords(TopicDescription initialTopic, Producer claim, SourceWatermark watermark)
+      throws InterruptedException {
+    TopicDescription topic = initialTopic;
     StoredState storedState = readStoredState(claim, topic.topicId());
     boolean hasStarted = false;
     while (true) {
@@ -140,7 +149,7 @@ final class KafkaSource implements Connector {
           hasStarted = true;
         }
         seekPartitions();
-        copyUntilStopped(claim);
+        copyUntilStopped(claim, watermark);
         return;
       } catch (CompletionException | DockslipException exception) {
         if (!ClusterRequests.hasReason(exception, DockslipException.Reason.FENCED)) {
@@ -169,7 +178,8 @@ final class KafkaSource implements Connector {
     return StoredState.FORMAT_3;
   }
 
-  private void copyUntilStopped(Producer claim) throws InterruptedException {
+  private void copyUntilStopped(Producer claim, SourceWatermark watermark)
+      throws InterruptedException {
     LOGGER.info(
         "Source {} reads topic {} from offsets {}",
         settings.name(),
@@ -194,6 +204,7 @@ final class KafkaSource implements Connector {
         addPartitions(topic, claim, StoredState.TOKENS);
         seekPartitions();
       }
+      watermark.recordProgress(partitions);
       if (System.nanoTime() - updateTimeNanos >= 0) {
         updateTimeNanos = System.nanoTime() + POSITION_UPDATE_INTERVAL_NANOS;
         if (!committedDigests.tryCommit(collectDigests())) {

@@ -78,7 +78,7 @@ final class SourcePartition {
   private final AtomicBoolean hasSkippedConflict = new AtomicBoolean();
 
   /** The timestamp of the last record that was read, and so about that of the next one. */
-  private long lastTimestampMillis;
+  private volatile long lastTimestampMillis;
 
   SourcePartition(
       TopicPartition topicPartition,
@@ -275,7 +275,9 @@ final class SourcePartition {
     skipTo(next.offset());
   }
 
-  /** Lowers the timers' input watermark unless {@code unreadCount} is known to be 0. */
+  /**
+   * Lowers the timers' input watermark unless {@code unreadCount} is known to be 0. Thread-safe.
+   */
   void reportLag(OptionalLong unreadCount) {
     if (unreadCount.orElse(1) > 0) {
       producer.setSourceTime(Instant.ofEpochMilli(lastTimestampMillis));

@@ -23,6 +23,7 @@ import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.deployment.JarStore;
+import dev.dockslip.server.http.HttpServer;
 import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.metrics.NodeMetrics;
 import dev.dockslip.server.scheduling.ThreadedWorkerScheduler;
@@ -202,7 +203,8 @@ public final class DockslipServer implements AutoCloseable {
             metrics,
             security);
     closeActions.push(httpApi);
-    closeActions.push(httpApi.listen(addresses.http()));
+    HttpServer httpServer = httpApi.listen(addresses.http());
+    closeActions.push(httpServer);
     NettyNetwork network = security.createPeerNetwork(eventLoop);
     NodeEnvironment environment = createEnvironment(application, network, httpApi.getConnection());
     Node node =
@@ -252,6 +254,9 @@ public final class DockslipServer implements AutoCloseable {
                 security.authorizeClients(callOnEventLoop(node::getClientListener), eventLoop),
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
     security.startReloading(startThreadPool("security", 1), eventLoop);
+    // The client may need this node's listener and votes to unregister.
+    closeActions.push(httpApi::closeClient);
+    closeActions.push(httpServer);
     closeActions.push(() -> handOverLeadership(node));
     eventLoop.execute(() -> readiness.startSampling(node));
     new IdleCpuSampler(Path.of("/proc"))

@@ -19,6 +19,7 @@ import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -264,9 +265,20 @@ public final class IdempotencyTable implements InputOutcomes {
     if (!waiterMemory.isExhausted() && waiter.deadlineNanos() != context.clock().getNanoTime()) {
       waiters.computeIfAbsent(waitKey, _ -> new ArrayList<>(1)).add(waiter);
       waiterMemory.addBytes(WAITER_BYTES);
+      notifyAccepted(waiter.caller());
     } else {
       answerAccepted(waiter);
     }
+  }
+
+  /** The client would otherwise report the event as unaccepted until its answer. */
+  private void notifyAccepted(Caller caller) {
+    InputResult result =
+        new InputResult(caller.requestId(), InputResult.Status.ACCEPTED, RowWriter.EMPTY_VALUE);
+    context.respondAfterCommit(
+        new Caller(caller.session(), Frame.NOTIFICATION_ID),
+        new Response.InputsCompleted(
+            context.partition(), Response.InputsCompleted.SINGLE_EVENT_PRODUCER, List.of(result)));
   }
 
   private boolean endWaitIfDue(Waiter waiter, long nowNanos) {

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.input;
 
+import org.jspecify.annotations.Nullable;
+
 /** The connection of a client, or of another node's partitions. */
 public interface Session {
   /** Sends an encoded frame. Called on the event loop. */
@@ -14,5 +16,10 @@ public interface Session {
   /** Returns the sender's clock. Without samples of it, inputs take their time of arrival. */
   default ClientClock getClientClock() {
     return ClientClock.UNSAMPLED;
+  }
+
+  /** Returns what the node's partitions share of this client's reports, or null. */
+  default @Nullable SharedReports findSharedReports() {
+    return null;
   }
 }

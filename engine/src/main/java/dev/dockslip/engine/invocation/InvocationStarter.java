@@ -15,6 +15,7 @@ import dev.dockslip.engine.timer.KeyLookup;
 import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -101,11 +102,15 @@ public final class InvocationStarter {
     long dueTime = row.data.getFirstDueTime();
     if (dueTime <= item.submitTime()) {
       LeaderClock clock = context.clock();
-      if (clock.getTime() - dueTime < MAX_REPORT_WAIT_MILLIS && !clients.pollReleaseTime(dueTime)) {
+      boolean awaitsReports =
+          clock.getTime() - dueTime < MAX_REPORT_WAIT_MILLIS && !clients.pollReleaseTime(dueTime);
+      OptionalLong watermark =
+          awaitsReports ? OptionalLong.empty() : keys.pollWatermark(row, dueTime);
+      if (watermark.isEmpty()) {
         runQueue.startBackoff(keyId, clock.getNanoTime());
         return null;
       }
-      return startFirstTimer(row, keys.findWatermark(row, dueTime));
+      return startFirstTimer(row, watermark.getAsLong());
     }
     if (row.lastRecordIndex == 0
         && row.data.isEmpty()
@@ -141,6 +146,9 @@ public final class InvocationStarter {
       }
       if (!isBuffered || !timers.addWaitingHint(hint)) {
         timers.removeHint(row);
+        if (!isDeferred && dueTime <= lookup.getReleaseTime()) {
+          timers.keepLookup(row.id, lookup);
+        }
         keys.save(row, isDeferred ? DEFERRED_HINT_DELAY_MILLIS : 0);
       }
     }

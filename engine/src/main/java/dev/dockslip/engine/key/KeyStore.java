@@ -1,5 +1,7 @@
 package dev.dockslip.engine.key;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.dockslip.engine.input.InboxQuota;
 import dev.dockslip.engine.input.QueuedArrivals;
 import dev.dockslip.engine.invocation.Invocation;
@@ -16,6 +18,9 @@ import dev.dockslip.engine.timer.TimerIndex;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.storage.state.RowReader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Loads and saves keys with their inboxes and open invocations, and keeps the indexes in step. */
@@ -23,8 +28,13 @@ public final class KeyStore {
   /** Starts an inbox row. Up to format 3, a row starts with its submit time instead. */
   private static final int INBOX_ROW_VERSION = 2;
 
-  /** Bounds the work of one firing ahead of a long inbox. */
+  /** Bounds the work of one step for a firing ahead of a long inbox. */
   private static final int MAX_WATERMARK_SCAN_COUNT = 1024;
+
+  /** These two bound the memory of {@link #inboxTimesByKey}. */
+  private static final int MAX_SCANNED_INBOX_COUNT = 64;
+
+  private static final int MAX_INBOX_TIME_COUNT = 4096;
 
   /**
    * An input that waits for its key.
@@ -46,6 +56,9 @@ public final class KeyStore {
   private final KnownClients clients;
   private final DictionaryBuilder dictionaryBuilder;
   private final ByteWriter scratch = new ByteWriter();
+
+  /** The inboxes whose scan took several steps, until they are empty. */
+  private final Map<KeyId, InboxTimes> inboxTimesByKey = new HashMap<>();
 
   /** The row of the latest save, until a load takes it. Nothing else writes a key's main row. */
   private @Nullable KeyRow lastSavedRow;
@@ -175,20 +188,38 @@ public final class KeyStore {
     return getInboxItem(row, row.inboxHead);
   }
 
-  /** Returns a time, up to {@code maxTime}, before which all of the key's inputs have run. */
-  public long findWatermark(KeyRow row, long maxTime) {
-    long watermark = maxTime;
-    for (long sequence = row.inboxHead; sequence < row.inboxTail; sequence++) {
-      InboxItem item = getInboxItem(row, sequence);
-      if (item.watermark() >= watermark || sequence - row.inboxHead == MAX_WATERMARK_SCAN_COUNT) {
-        return Math.min(watermark, item.watermark());
+  /**
+   * Returns a time, up to {@code maxTime}, before which all of the key's inputs have run. It is
+   * empty if the scan of a long inbox has to continue in another call.
+   */
+  public OptionalLong pollWatermark(KeyRow row, long maxTime) {
+    InboxTimes times = requireNonNullElseGet(inboxTimesByKey.get(row.id), InboxTimes::new);
+    times.removeItemsBefore(row.inboxHead);
+    for (int count = 0; times.getUnreadWatermark() < times.getEarliestTime(maxTime); count++) {
+      long earliestTime = times.getEarliestTime(maxTime);
+      if (times.getEndSequence() == row.inboxTail) {
+        long watermark = Math.min(earliestTime, clients.getArrivalWatermark());
+        return OptionalLong.of(
+            arrivals.hasInputBefore(row.id, watermark)
+                ? arrivals.findNextQueuedTime(row.id)
+                : watermark);
       }
-      watermark = Math.min(watermark, item.earliestTime());
+      if (count == MAX_WATERMARK_SCAN_COUNT || times.getSize() == MAX_INBOX_TIME_COUNT) {
+        boolean mayBeComplete = Math.min(earliestTime, clients.getArrivalWatermark()) == maxTime;
+        return mayBeComplete && tryKeepInboxTimes(row.id, times)
+            ? OptionalLong.empty()
+            : OptionalLong.of(times.getUnreadWatermark());
+      }
+      times.addItem(getInboxItem(row, times.getEndSequence()));
     }
-    watermark = Math.min(watermark, clients.getArrivalWatermark());
-    return arrivals.hasInputBefore(row.id, watermark)
-        ? arrivals.findNextQueuedTime(row.id)
-        : watermark;
+    return OptionalLong.of(times.getEarliestTime(maxTime));
+  }
+
+  private boolean tryKeepInboxTimes(KeyId keyId, InboxTimes times) {
+    if (inboxTimesByKey.size() < MAX_SCANNED_INBOX_COUNT) {
+      inboxTimesByKey.put(keyId, times);
+    }
+    return times.getSize() < MAX_INBOX_TIME_COUNT && inboxTimesByKey.containsKey(keyId);
   }
 
   private InboxItem getInboxItem(KeyRow row, long sequence) {
@@ -217,6 +248,9 @@ public final class KeyStore {
     if (row.getInboxSize() == 0) {
       row.inboxHead = 0;
       row.inboxTail = 0;
+      if (!inboxTimesByKey.isEmpty()) {
+        inboxTimesByKey.remove(row.id);
+      }
     }
   }
 

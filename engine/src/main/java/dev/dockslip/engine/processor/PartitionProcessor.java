@@ -257,7 +257,7 @@ public final class PartitionProcessor {
    */
   public void recordPause(long startNanos, long endNanos) {
     boolean isOutage = clock.recordPause(endNanos - startNanos);
-    clients.recordPause(endNanos - startNanos);
+    clients.recordPause(endNanos - startNanos, isOutage);
     if (isOutage) {
       timers.reopenCursors();
     }
@@ -416,6 +416,7 @@ public final class PartitionProcessor {
   private void addWorkSources() {
     addTimerSource(WorkClass.OBLIGATION, timers::getCurrentCursor, this::canStartTimerRun);
     addTimerSource(WorkClass.OBLIGATION, timers::getWaitingCursor, this::canStartTimerRun);
+    addTimerSource(WorkClass.OBLIGATION, timers::getResumingCursor, this::canStartTimerRun);
     scheduler.addSource(
         WorkClass.OBLIGATION,
         () -> runQueue.hasUrgentKeys() && canStartTimerRun(),

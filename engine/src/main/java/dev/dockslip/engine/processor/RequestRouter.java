@@ -99,7 +99,11 @@ final class RequestRouter {
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         case Request.RegisterClient registration -> {
           clients.registerClient(caller, registration);
-          context.host().respond(caller, new Response.Done());
+          if (registration.isRegistered()) {
+            context.host().respond(caller, new Response.Done());
+          } else {
+            context.respondAfterCommit(caller, new Response.Done());
+          }
         }
         case Request.ReportInputs report -> {
           clients.handleReport(caller, report);

@@ -49,6 +49,19 @@ public final class KeyLookup {
     }
   }
 
+  /** Returns this lookup's result for {@code keyId}, without the memory of the other keys. */
+  KeyLookup copyResult(KeyId keyId) {
+    KeyLookup copy = new KeyLookup(releaseTime, List.of(keyId));
+    copy.releaseTime = releaseTime;
+    copy.watermark = watermark;
+    Long bufferedTime =
+        bufferedTimesByHash.isEmpty() ? null : bufferedTimesByHash.get(hashKey(keyId));
+    if (bufferedTime != null) {
+      copy.bufferedTimesByHash.put(hashKey(keyId), bufferedTime);
+    }
+    return copy;
+  }
+
   /** Returns the latest due time for which this lookup has a result. */
   public long getReleaseTime() {
     return releaseTime;

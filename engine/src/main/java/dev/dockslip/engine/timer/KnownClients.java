@@ -2,6 +2,7 @@ package dev.dockslip.engine.timer;
 
 import dev.dockslip.engine.input.ClientClock;
 import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.input.SharedReports;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
@@ -9,6 +10,7 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.timer.KnownClient.Query;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.BufferedKey;
@@ -16,7 +18,6 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -24,10 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +39,26 @@ import org.slf4j.LoggerFactory;
  * <p>Two times result. Timers up to the <em>release time</em> need no lookup by key; it ignores
  * silent clients and stalled producers. The <em>watermark</em> ignores nothing, and only informs
  * the handlers.
+ *
+ * <p>A client starts at the time of its registration, so the clients that arrive after a due time
+ * do not prolong that timer's wait. An idle one is asked once for all partitions of the node.
  */
 public final class KnownClients {
   private static final Logger LOGGER = LoggerFactory.getLogger(KnownClients.class);
 
-  /** Bounds the time that a round spends on the clients. */
-  private static final int MAX_CLIENT_COUNT = 4096;
+  /** Exceeds the connections that a node accepts, so one of these clients is disconnected. */
+  static final int MAX_CLIENT_COUNT = 32_768;
+
+  /** This many clients add a millisecond between two passes over all, which bounds their cost. */
+  private static final int CLIENTS_PER_SCAN_MILLISECOND = 200;
 
   private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** While timers are due, the partition sends one query per this time on average. */
+  /** While timers are due, the partition asks one active client per this time on average. */
   private static final long QUERY_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Likewise for the node and an idle client. */
+  private static final long IDLE_QUERY_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A client that is less behind passes a due time sooner than keys are worth sending. */
   private static final long MIN_LAG_MILLIS = 100;
@@ -64,55 +72,11 @@ public final class KnownClients {
   /** The time in which other partitions resend the messages that a former leader had queued. */
   private static final long MIN_OUTAGE_MILLIS = 1000;
 
-  /**
-   * An unanswered query, which covers the inputs that were submitted before {@code time}.
-   *
-   * @param pausedNanos the sum of this node's pauses before the query
-   */
-  private record Query(long sendNanos, long time, long pausedNanos, Set<KeyLookup> lookups) {}
-
-  private static final class Client {
-    final long id;
-
-    /** The unanswered queries, oldest first. */
-    final ArrayDeque<Query> queries = new ArrayDeque<>(1);
-
-    /**
-     * The sessions that were open when {@link #session} replaced them, oldest first. A delayed
-     * request of an abandoned connection can arrive after those of the client's current one.
-     */
-    final ArrayDeque<Session> replacedSessions = new ArrayDeque<>(1);
-
-    @Nullable Session session;
-    long queryNanos;
-
-    /** Since when an answer is awaited, without this node's pauses. Null between two queries. */
-    @Nullable Long awaitedNanos;
-
-    /** The {@link #awaitedNanos} that the client's row holds, if any. */
-    @Nullable Long storedAwaitedNanos;
-
-    /** The inputs that its advancing producers submitted earlier have been accepted. */
-    long acceptedTime;
-
-    /** A lower bound on the time of its inputs for which no timer waits. */
-    long delayedTime = Long.MAX_VALUE;
-
-    boolean isLagging;
-    boolean isSilent;
-
-    Client(long id, long acceptedTime, long nowNanos) {
-      this.id = id;
-      this.acceptedTime = acceptedTime;
-      awaitedNanos = nowNanos;
-    }
-  }
-
   private final LeaderContext context;
   private final LeaderClock clock;
   private final PartitionHeader header;
   private final long graceMillis;
-  private final Map<Long, Client> clientsById = new LinkedHashMap<>();
+  private final Map<Long, KnownClient> clientsById = new LinkedHashMap<>();
   private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
   private long handledTime;
   private long releaseTime;
@@ -120,12 +84,27 @@ public final class KnownClients {
   private long requestedTime;
   private long pausedNanos;
   private boolean isAnyClientLagging;
+  private int idleClientCount;
+
+  /** The lowest accepted time of the clients that are not silent, or a lower bound. */
+  private long minAcceptedTime = Long.MAX_VALUE;
+
+  /** The lowest accepted or delayed time of all clients, or a lower bound. */
+  private long minReportedTime = Long.MAX_VALUE;
+
+  private long nextScanNanos;
+  private boolean isScanRound;
+
+  /** A client that registers earlier may have been trying to since before an outage. */
+  private long reconnectEndNanos;
 
   /** The watermark until {@link PartitionHeader#watermarkHoldEndTime}. */
   private long heldWatermark;
 
-  /** Increases with each change that may end a lookup. */
+  /** Increases with each pass over the clients that follows a change. */
   private long version;
+
+  private boolean hasChanged;
 
   public KnownClients(LeaderContext context) {
     this.context = context;
@@ -133,6 +112,9 @@ public final class KnownClients {
     header = context.journal().getHeader();
     graceMillis = context.settings().timerGracePeriod().toMillis();
     releaseTime = header.inputWatermark;
+    handledTime = releaseTime;
+    nextScanNanos = clock.getNanoTime();
+    reconnectEndNanos = clock.getNanoTime() + HEARTBEAT_NANOS;
     byte[] prefix = Table.KNOWN_CLIENT.getPrefix();
     context
         .journal()
@@ -140,7 +122,7 @@ public final class KnownClients {
             prefix,
             prefix,
             (rowKey, value) -> {
-              inheritWait(addClient(Table.readFields(rowKey).readLong()), value);
+              inheritSilence(addClient(Table.readFields(rowKey).readLong()), value);
               return true;
             });
     heldWatermark = header.inputWatermark;
@@ -174,21 +156,24 @@ public final class KnownClients {
 
   public void registerClient(Caller caller, Request.RegisterClient request) {
     if (request.isRegistered()) {
-      Client client = getOrAddClient(request.clientId());
-      attachSession(client, caller.session());
+      KnownClient client = getOrAddClient(request.clientId());
+      client.attachSession(caller.session());
       client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
     } else if (clientsById.remove(request.clientId()) != null) {
       context.journal().delete(createRowKey(request.clientId()));
-      version++;
+      hasChanged = true;
     }
   }
 
   /** Takes the answer to a query. It also registers a client that was silent for too long. */
   public void handleReport(Caller caller, Request.ReportInputs report) {
-    Client client = getOrAddClient(report.clientId());
-    Query query = removeAnsweredQuery(client, report.queryNanos());
+    KnownClient client = getOrAddClient(report.clientId());
+    Query query = client.findQuery(report.queryNanos());
+    if (query != null) {
+      removeAnsweredQueries(client, query.sendNanos());
+    }
     if (!caller.session().equals(client.session)) {
-      attachSession(client, caller.session());
+      client.attachSession(caller.session());
     }
     if (query == null) {
       return;
@@ -206,14 +191,19 @@ public final class KnownClients {
     for (KeyLookup lookup : query.lookups()) {
       lookup.addAnswer(client.id, query.time(), client.delayedTime, timesByHash);
     }
-    version++;
+    client.answeredQueryNanos = query.sendNanos();
+    lowerBounds(client);
+    hasChanged = true;
   }
 
   /** Keeps a pause of this node from counting as its clients' silence. */
-  public void recordPause(long pauseNanos) {
+  public void recordPause(long pauseNanos, boolean isOutage) {
     long nowNanos = clock.getNanoTime();
     pausedNanos += pauseNanos;
-    for (Client client : clientsById.values()) {
+    if (isOutage) {
+      reconnectEndNanos = nowNanos + HEARTBEAT_NANOS;
+    }
+    for (KnownClient client : clientsById.values()) {
       if (client.awaitedNanos != null) {
         client.awaitedNanos = Math.min(client.awaitedNanos + pauseNanos, nowNanos);
       }
@@ -227,39 +217,13 @@ public final class KnownClients {
    */
   public void update(long handledNanos, long newHandledTime, long queuedTime) {
     handledTime = newHandledTime;
-    releaseTime = handledTime;
-    isAnyClientLagging = false;
-    long watermark = Math.min(handledTime, getHeldWatermark());
-    for (Iterator<Client> clients = clientsById.values().iterator(); clients.hasNext(); ) {
-      Client client = clients.next();
-      long silentMillis =
-          client.awaitedNanos == null
-              ? -1
-              : TimeUnit.NANOSECONDS.toMillis(handledNanos - client.awaitedNanos);
-      boolean isExpired = silentMillis - graceMillis >= EXPIRY_MILLIS;
-      if (isExpired || client.isSilent != (silentMillis > graceMillis)) {
-        client.isSilent = silentMillis > graceMillis;
-        LOGGER.info(
-            "Partition {}: client {} {}",
-            context.partition(),
-            client.id,
-            isExpired
-                ? "is forgotten"
-                : client.isSilent ? "is silent, so timers no longer wait for it" : "answers again");
-        version++;
-      }
-      if (isExpired) {
-        clients.remove();
-        context.journal().delete(createRowKey(client.id));
-      } else {
-        storeWait(client, silentMillis);
-      }
-      isAnyClientLagging |= client.isLagging && !client.isSilent;
-      releaseTime = client.isSilent ? releaseTime : Math.min(releaseTime, client.acceptedTime);
-      watermark = Math.min(watermark, Math.min(client.acceptedTime, client.delayedTime));
+    isScanRound = clock.getNanoTime() - nextScanNanos >= 0;
+    if (isScanRound) {
+      scanClients(handledNanos);
     }
-    arrivalWatermark = watermark;
-    header.inputWatermark = Math.min(watermark, queuedTime);
+    releaseTime = Math.min(handledTime, minAcceptedTime);
+    arrivalWatermark = Math.min(Math.min(handledTime, getHeldWatermark()), minReportedTime);
+    header.inputWatermark = Math.min(arrivalWatermark, queuedTime);
   }
 
   /**
@@ -267,24 +231,30 @@ public final class KnownClients {
    * of the due timers, so that a timer waits for one answer instead of a series of them.
    */
   public void sendQueries() {
-    long spacingNanos = Math.min(clientsById.size() * QUERY_SPACING_NANOS, HEARTBEAT_NANOS);
-    for (Client client : clientsById.values()) {
-      if (!client.replacedSessions.isEmpty()
-          && client.session != null
-          && !client.session.isOpen()) {
-        attachSession(client, client.replacedSessions.removeLast());
-      }
+    if (!isScanRound) {
+      return;
+    }
+    long activeSpacingNanos = (clientsById.size() - idleClientCount) * QUERY_SPACING_NANOS;
+    long idleSpacingNanos =
+        Math.max(QUERY_SPACING_NANOS, idleClientCount * IDLE_QUERY_SPACING_NANOS);
+    for (KnownClient client : clientsById.values()) {
+      client.replaceClosedSession();
       Session session = client.session;
-      long idleNanos = clock.getNanoTime() - client.queryNanos;
+      long elapsedNanos = clock.getNanoTime() - client.queryNanos;
       boolean isPipelined = !client.queries.isEmpty();
-      if (session == null
-          || idleNanos < (isPipelined ? HEARTBEAT_NANOS : spacingNanos)
-          || (isPipelined && client.isSilent)) {
+      boolean isHeartbeatDue = elapsedNanos >= HEARTBEAT_NANOS;
+      boolean mayAsk =
+          isPipelined
+              ? isHeartbeatDue && !client.isSilent
+              : isHeartbeatDue
+                  || elapsedNanos >= (client.isIdle ? idleSpacingNanos : activeSpacingNanos);
+      if (session == null || !mayAsk) {
         continue;
       }
       Set<KeyLookup> lookups = listUnaskedLookups(client);
       boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
-      if (!lookups.isEmpty() || isBehind || (!isPipelined && idleNanos >= HEARTBEAT_NANOS)) {
+      boolean needsAnswer = !lookups.isEmpty() || isBehind || (!isPipelined && isHeartbeatDue);
+      if (needsAnswer && (isPipelined || !joinSharedQuery(client))) {
         sendQuery(client, session, client.isLagging || isPipelined ? lookups : Set.of());
       }
     }
@@ -292,24 +262,15 @@ public final class KnownClients {
 
   /** Returns whether {@code lookup} has its result, and keeps asking for it if not. */
   boolean pollLookup(KeyLookup lookup) {
-    if (lookup.releaseTime < lookup.time && lookup.checkedVersion != version) {
+    if (lookup.releaseTime >= lookup.time) {
+      return true;
+    }
+    if (lookup.time <= Math.min(handledTime, minAcceptedTime)
+        && lookup.answerTimesByClientId.isEmpty()) {
+      finishLookup(lookup, minAcceptedTime, minReportedTime);
+    } else if (lookup.checkedVersion != version) {
       lookup.checkedVersion = version;
-      long lookupReleaseTime = Long.MAX_VALUE;
-      long watermark = getHeldWatermark();
-      for (Client client : clientsById.values()) {
-        long coveredTime = getCoveredTime(client, lookup);
-        lookupReleaseTime =
-            client.isSilent ? lookupReleaseTime : Math.min(lookupReleaseTime, coveredTime);
-        watermark = Math.min(watermark, Math.min(coveredTime, client.delayedTime));
-      }
-      if (lookupReleaseTime < lookup.time) {
-        openLookups.add(lookup);
-      } else {
-        openLookups.remove(lookup);
-        // A client that registers later may hold input from before a later due time.
-        lookup.releaseTime = Math.min(lookupReleaseTime, Math.max(lookup.time, handledTime));
-        lookup.watermark = Math.min(lookup.watermark, watermark);
-      }
+      checkAnswers(lookup);
     }
     return lookup.releaseTime >= lookup.time;
   }
@@ -318,14 +279,133 @@ public final class KnownClients {
     openLookups.clear();
   }
 
+  private void checkAnswers(KeyLookup lookup) {
+    long lookupReleaseTime = Long.MAX_VALUE;
+    long watermark = Long.MAX_VALUE;
+    for (KnownClient client : clientsById.values()) {
+      long coveredTime = client.getCoveredTime(lookup);
+      if (!client.isSilent) {
+        if (coveredTime < lookup.time) {
+          openLookups.add(lookup);
+          return;
+        }
+        lookupReleaseTime = Math.min(lookupReleaseTime, coveredTime);
+      }
+      watermark = Math.min(watermark, Math.min(coveredTime, client.delayedTime));
+    }
+    finishLookup(lookup, lookupReleaseTime, watermark);
+  }
+
+  private void finishLookup(KeyLookup lookup, long coveredTime, long watermark) {
+    openLookups.remove(lookup);
+    // A client that registers later may hold input from before a later due time.
+    lookup.releaseTime = Math.min(coveredTime, Math.max(lookup.time, handledTime));
+    lookup.watermark = Math.min(lookup.watermark, Math.min(watermark, getHeldWatermark()));
+  }
+
+  private void scanClients(long handledNanos) {
+    nextScanNanos =
+        clock.getNanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(clientsById.size() / CLIENTS_PER_SCAN_MILLISECOND);
+    minAcceptedTime = Long.MAX_VALUE;
+    minReportedTime = Long.MAX_VALUE;
+    isAnyClientLagging = false;
+    idleClientCount = 0;
+    for (Iterator<KnownClient> clients = clientsById.values().iterator(); clients.hasNext(); ) {
+      KnownClient client = clients.next();
+      adoptSharedReport(client);
+      if (updateSilence(client, handledNanos)) {
+        clients.remove();
+        context.journal().delete(createRowKey(client.id));
+      }
+      idleClientCount += client.isIdle ? 1 : 0;
+      lowerBounds(client);
+    }
+    version += hasChanged ? 1 : 0;
+    hasChanged = false;
+  }
+
+  private void lowerBounds(KnownClient client) {
+    if (!client.isSilent) {
+      isAnyClientLagging |= client.isLagging;
+      minAcceptedTime = Math.min(minAcceptedTime, client.acceptedTime);
+    }
+    minReportedTime = Math.min(minReportedTime, Math.min(client.acceptedTime, client.delayedTime));
+  }
+
+  /** Returns whether the client has been silent for so long that it is to be forgotten. */
+  private boolean updateSilence(KnownClient client, long handledNanos) {
+    long silentMillis = client.getSilentMillis(handledNanos);
+    long totalMillis = silentMillis + client.earlierSilentMillis;
+    boolean isExpired = totalMillis - graceMillis >= EXPIRY_MILLIS;
+    if (isExpired || client.isSilent != (silentMillis > graceMillis)) {
+      client.isSilent = silentMillis > graceMillis;
+      LOGGER.info(
+          "Partition {}: client {} {}",
+          context.partition(),
+          client.id,
+          isExpired
+              ? "is forgotten"
+              : client.isSilent ? "is silent, so timers no longer wait for it" : "answers again");
+      hasChanged = true;
+    }
+    if (!isExpired) {
+      storeSilence(client, totalMillis);
+    }
+    return isExpired;
+  }
+
+  /** Takes in the client's latest answer to any partition of this node. */
+  private void adoptSharedReport(KnownClient client) {
+    Request.ReportInputs report = client.findSharedReport();
+    client.isIdle = report != null && report.isIdle();
+    if (report == null || report.queryNanos() <= client.answeredQueryNanos) {
+      return;
+    }
+    long sendNanos = report.queryNanos();
+    Query oldest = client.queries.peek();
+    if (client.isIdle) {
+      removeAnsweredQueries(client, sendNanos);
+      client.answeredQueryNanos = sendNanos;
+      client.queryNanos = Math.max(client.queryNanos, sendNanos);
+      client.acceptedTime = Math.max(client.acceptedTime, clock.getTimeAt(sendNanos));
+      client.delayedTime = Long.MAX_VALUE;
+      client.isLagging = false;
+      hasChanged = true;
+    } else if (oldest != null && oldest.isShared() && oldest.sendNanos() <= sendNanos) {
+      if (client.queries.size() > 1) {
+        removeAnsweredQueries(client, oldest.sendNanos());
+      } else {
+        // The wait continues, with a query of this partition's own.
+        client.queries.clear();
+        client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
+      }
+    }
+  }
+
+  /** Awaits the answer to another partition's recent query, and returns whether there is one. */
+  private boolean joinSharedQuery(KnownClient client) {
+    SharedReports reports = client.isIdle ? client.findSharedReports() : null;
+    Long sendNanos = reports == null ? null : reports.findQueryNanos();
+    if (sendNanos == null
+        || sendNanos <= client.answeredQueryNanos
+        || clock.getNanoTime() - sendNanos >= HEARTBEAT_NANOS) {
+      return false;
+    }
+    client.addQuery(
+        new Query(sendNanos, /* time= */ 0, pausedNanos, Set.of(), /* isShared= */ true),
+        clock.getNanoTime());
+    return true;
+  }
+
   /** Returns the open lookups that no answer and no unanswered query of {@code client} covers. */
-  private Set<KeyLookup> listUnaskedLookups(Client client) {
+  private Set<KeyLookup> listUnaskedLookups(KnownClient client) {
     if (openLookups.isEmpty()) {
       return Set.of();
     }
     Set<KeyLookup> lookups = new LinkedHashSet<>();
     for (KeyLookup lookup : openLookups) {
-      if (getCoveredTime(client, lookup) < lookup.time) {
+      if (client.getCoveredTime(lookup) < lookup.time) {
         lookups.add(lookup);
       }
     }
@@ -333,33 +413,21 @@ public final class KnownClients {
     return lookups;
   }
 
-  /** Returns the query from {@code sendNanos}, or null. Earlier queries have lost their answers. */
-  private @Nullable Query removeAnsweredQuery(Client client, long sendNanos) {
-    if (client.queries.stream().noneMatch(query -> query.sendNanos() == sendNanos)) {
-      return null;
-    }
-    Query query;
-    do {
-      query = client.queries.remove();
-    } while (query.sendNanos() != sendNanos);
-
-    Query next = client.queries.peek();
-    client.awaitedNanos =
-        next == null
-            ? null
-            : Math.min(
-                next.sendNanos() + pausedNanos - next.pausedNanos(), context.host().getNanoTime());
-    return query;
+  /** Queries before the answered one have lost their answers. */
+  private void removeAnsweredQueries(KnownClient client, long sendNanos) {
+    client.removeQueriesUpTo(sendNanos, pausedNanos, context.host().getNanoTime());
   }
 
-  private void sendQuery(Client client, Session session, Set<KeyLookup> lookups) {
+  private void sendQuery(KnownClient client, Session session, Set<KeyLookup> lookups) {
     List<Long> keyHashes = new ArrayList<>();
     lookups.forEach(lookup -> keyHashes.addAll(lookup.getKeyHashes()));
-    client.queryNanos = clock.getNanoTime();
-    if (client.awaitedNanos == null) {
-      client.awaitedNanos = client.queryNanos;
+    long nowNanos = clock.getNanoTime();
+    client.addQuery(
+        new Query(nowNanos, handledTime, pausedNanos, lookups, /* isShared= */ false), nowNanos);
+    SharedReports reports = session.findSharedReports();
+    if (reports != null) {
+      reports.recordQuery(nowNanos);
     }
-    client.queries.add(new Query(client.queryNanos, handledTime, pausedNanos, lookups));
     context
         .host()
         .respond(
@@ -386,15 +454,11 @@ public final class KnownClients {
     return clock.getTime() < header.watermarkHoldEndTime ? heldWatermark : Long.MAX_VALUE;
   }
 
-  private Client getOrAddClient(long clientId) {
-    Client client = clientsById.get(clientId);
+  private KnownClient getOrAddClient(long clientId) {
+    KnownClient client = clientsById.get(clientId);
     if (client == null) {
       if (clientsById.size() >= MAX_CLIENT_COUNT) {
-        holdWatermark(MIN_OUTAGE_MILLIS);
-        throw new RequestException(
-            ErrorCode.OVERLOADED,
-            "partition %d has reached its limit of %d submitting clients"
-                .formatted(context.partition(), MAX_CLIENT_COUNT));
+        forgetDisconnectedClient();
       }
       client = addClient(clientId);
       context.journal().insert(createRowKey(clientId), RowWriter.EMPTY_VALUE);
@@ -402,47 +466,69 @@ public final class KnownClients {
     return client;
   }
 
-  /** Abandons the unanswered queries of {@code client}, and sends the next to {@code session}. */
-  private void attachSession(Client client, Session session) {
-    if (client.session != null) {
-      client.replacedSessions.add(client.session);
+  /** Makes room for a client. The watermark stays behind for as long as it would have. */
+  private void forgetDisconnectedClient() {
+    KnownClient client =
+        clientsById.values().stream()
+            .filter(known -> !known.isConnected())
+            .findFirst()
+            .orElse(null);
+    if (client == null) {
+      holdWatermark(MIN_OUTAGE_MILLIS);
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d has reached its limit of %d submitting clients"
+              .formatted(context.partition(), MAX_CLIENT_COUNT));
     }
-    client.replacedSessions.removeIf(replaced -> replaced.equals(session) || !replaced.isOpen());
-    client.session = session;
-    client.queries.clear();
+    holdWatermark(EXPIRY_MILLIS);
+    clientsById.remove(client.id);
+    context.journal().delete(createRowKey(client.id));
+    hasChanged = true;
   }
 
-  private void storeWait(Client client, long silentMillis) {
-    Long awaitedNanos = silentMillis > MAX_UNSTORED_WAIT_MILLIS ? client.awaitedNanos : null;
-    if (!Objects.equals(awaitedNanos, client.storedAwaitedNanos)) {
-      client.storedAwaitedNanos = awaitedNanos;
-      byte[] value =
-          awaitedNanos == null
-              ? RowWriter.EMPTY_VALUE
-              : new ByteWriter().writeLong(handledTime - silentMillis).toByteArray();
-      context.journal().put(createRowKey(client.id), value);
+  /** Stores the start of a long silence, and corrects it after a pause or a jump of the clock. */
+  private void storeSilence(KnownClient client, long silentMillis) {
+    Long storedTime = client.storedSilenceTime;
+    long startTime = handledTime - silentMillis;
+    if (silentMillis <= MAX_UNSTORED_WAIT_MILLIS) {
+      if (storedTime != null) {
+        client.storedSilenceTime = null;
+        context.journal().put(createRowKey(client.id), RowWriter.EMPTY_VALUE);
+      }
+    } else if (storedTime == null || Math.abs(storedTime - startTime) > MAX_UNSTORED_WAIT_MILLIS) {
+      client.storedSilenceTime = startTime;
+      context
+          .journal()
+          .put(createRowKey(client.id), new ByteWriter().writeLong(startTime).toByteArray());
     }
   }
 
   /**
-   * Continues a predecessor's wait, up to the grace period, so a client is never forgotten early.
-   * After a longer outage the wait starts again, because the client may have returned meanwhile.
+   * Continues a predecessor's wait for a silent client. After an outage beyond the grace period the
+   * timers wait again, because the client may have returned meanwhile. No outage counts toward the
+   * client's expiry, and it has at least the grace period to answer this leader.
    */
-  private void inheritWait(Client client, byte[] rowValue) {
+  private void inheritSilence(KnownClient client, byte[] rowValue) {
     if (rowValue.length > 0) {
-      long waitMillis =
-          clock.getOutageMillis() < graceMillis
-              ? Math.clamp(clock.getTime() - new ByteReader(rowValue).readLong(), 0, graceMillis)
-              : 0;
+      long startTime = new ByteReader(rowValue).readLong();
+      long silentMillis = clock.getTime() - startTime;
+      long outageMillis = clock.getOutageMillis();
+      long waitMillis = outageMillis < graceMillis ? Math.clamp(silentMillis, 0, graceMillis) : 0;
       client.awaitedNanos = clock.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(waitMillis);
-      client.storedAwaitedNanos = client.awaitedNanos;
+      client.earlierSilentMillis =
+          Math.max(0, Math.min(silentMillis - outageMillis, EXPIRY_MILLIS) - waitMillis);
+      client.storedSilenceTime = startTime;
     }
   }
 
-  private Client addClient(long clientId) {
-    Client client = new Client(clientId, header.inputWatermark, context.host().getNanoTime());
+  private KnownClient addClient(long clientId) {
+    long nowNanos = context.host().getNanoTime();
+    KnownClient client =
+        new KnownClient(
+            clientId, nowNanos - reconnectEndNanos < 0 ? releaseTime : handledTime, nowNanos);
     client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
     clientsById.put(clientId, client);
+    lowerBounds(client);
     return client;
   }
 
@@ -451,10 +537,6 @@ public final class KnownClients {
     return nanos == query.sendNanos()
         ? query.time()
         : Math.min(query.time(), clock.getTimeAt(nanos));
-  }
-
-  private static long getCoveredTime(Client client, KeyLookup lookup) {
-    return Math.max(client.acceptedTime, lookup.answerTimesByClientId.getOrDefault(client.id, 0L));
   }
 
   private static byte[] createRowKey(long clientId) {

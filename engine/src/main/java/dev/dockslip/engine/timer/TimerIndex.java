@@ -15,7 +15,9 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Two cursors read the hints. One covers those that were overdue at the end of the latest
  * outage, and the other all later ones, so that a backlog does not delay timers that are due now.
  * Each page of hints waits for a {@link KeyLookup}. The hint of a key that has earlier input in a
- * client stays in place, and a third cursor returns to it, so that waiting writes nothing.
+ * client stays in place, and a third cursor returns to it, so that waiting writes nothing. A fourth
+ * returns to a key whose turn has ended before its due timers did, without asking the clients
+ * again.
  */
 public final class TimerIndex {
   /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
@@ -49,6 +53,9 @@ public final class TimerIndex {
   /** The approximate heap size of a hint with its key. */
   private static final int HINT_BYTES = 160;
 
+  /** Covers the keys that can be in a detached run, or at the end of their turn. */
+  private static final int MAX_KEPT_LOOKUP_COUNT = 2048;
+
   public record Hint(long time, KeyId keyId) {}
 
   private record Page(ArrayDeque<Hint> hints, KeyLookup lookup) {}
@@ -63,6 +70,10 @@ public final class TimerIndex {
   private Cursor overdueCursor;
   private Cursor currentCursor;
   private WaitingCursor waitingCursor;
+  private ResumingCursor resumingCursor;
+
+  /** See {@link #keepLookup}. Oldest first. */
+  private final SequencedMap<KeyId, KeyLookup> keptLookups = new LinkedHashMap<>();
 
   /** A cursor may have passed this time, so new hints are later. */
   private long scannedTime;
@@ -96,6 +107,18 @@ public final class TimerIndex {
 
   public Cursor getWaitingCursor() {
     return waitingCursor;
+  }
+
+  public Cursor getResumingCursor() {
+    return resumingCursor;
+  }
+
+  /** Lets the key's further timers that {@code lookup} covers fire once it has a new hint. */
+  public void keepLookup(KeyId keyId, KeyLookup lookup) {
+    keptLookups.putLast(keyId, lookup.copyResult(keyId));
+    if (keptLookups.size() > MAX_KEPT_LOOKUP_COUNT) {
+      keptLookups.pollFirstEntry();
+    }
   }
 
   /** Has the waiting cursor return to {@code hint}. Returns false if no memory is left for it. */
@@ -161,6 +184,9 @@ public final class TimerIndex {
       row.hintTime = latestHintTime;
       journal.insert(createHintKey(row), RowWriter.EMPTY_VALUE);
       currentCursor.nextTime = Math.min(currentCursor.nextTime, latestHintTime);
+      if (dueTime <= scannedTime && hintDelayMillis == 0) {
+        resumeKey(new Hint(latestHintTime, row.id), dueTime);
+      }
     }
     if (row.getBlockedDueTime() != row.storedBlockedDueTime) {
       byte[] suffix = row.id.writeTo(new ByteWriter()).toByteArray();
@@ -176,11 +202,26 @@ public final class TimerIndex {
     }
   }
 
+  /** The hint is later than {@code dueTime}, so its own lookup would need further answers. */
+  private void resumeKey(Hint hint, long dueTime) {
+    KeyLookup lookup = keptLookups.get(hint.keyId());
+    if (dueTime <= clients.getReleaseTime()) {
+      lookup = new KeyLookup(dueTime, List.of(hint.keyId()));
+    }
+    if (lookup != null && dueTime <= lookup.time) {
+      resumingCursor.addHint(hint, lookup);
+    } else {
+      keptLookups.remove(hint.keyId());
+    }
+  }
+
   private void openCursors(long firstHintTime) {
     scannedTime = journal.getHeader().time;
     overdueCursor = new Cursor(firstHintTime, scannedTime);
     currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
     waitingCursor = new WaitingCursor();
+    resumingCursor = new ResumingCursor();
+    keptLookups.clear();
     clients.cancelLookups();
   }
 
@@ -199,9 +240,9 @@ public final class TimerIndex {
   }
 
   /** Reads the hints of a time range in order, a page at a time. */
-  public sealed class Cursor permits WaitingCursor {
+  public sealed class Cursor permits WaitingCursor, ResumingCursor {
     private final long lastTime;
-    private final ArrayDeque<Page> pages = new ArrayDeque<>();
+    final ArrayDeque<Page> pages = new ArrayDeque<>();
     int hintCount;
     private byte[] nextKey;
     private int firingCount;
@@ -327,6 +368,29 @@ public final class TimerIndex {
         hintCount += hints.size();
       }
       return !hints.isEmpty();
+    }
+  }
+
+  /**
+   * Reads hints that come with a lookup, and whose keys have just been saved. The current cursor
+   * reads them too, so any may be dropped.
+   */
+  private final class ResumingCursor extends Cursor {
+    ResumingCursor() {
+      super(/* firstTime= */ 0, /* lastTime= */ 0);
+    }
+
+    void addHint(Hint hint, KeyLookup lookup) {
+      if (hintCount < MAX_KEPT_LOOKUP_COUNT) {
+        pages.add(new Page(new ArrayDeque<>(List.of(hint)), lookup));
+        hintCount++;
+      }
+    }
+
+    /** A hint waits for its own time, so that other keys get their turn. */
+    @Override
+    public boolean hasHint() {
+      return hintCount > 0 && getHint().time() <= horizon && clients.pollLookup(getLookup());
     }
   }
 

@@ -135,7 +135,8 @@ public sealed interface Request extends Message {
   /**
    * Adds a client to those whose input the partition's timers wait for, or removes it. The leader
    * sends {@link Response.InputQuery} to the connection of the latest registration, so a client
-   * repeats this for each leader and connection. Answered by {@link Response.Done}.
+   * repeats this for each leader and connection. Answered by {@link Response.Done}, a removal after
+   * its commit.
    *
    * @param clientId random, and the same for the client's lifetime
    */
@@ -150,7 +151,8 @@ public sealed interface Request extends Message {
    * @param bufferedNanos the submit time of the oldest unaccepted input that timers wait for
    * @param delayedNanos the time of the oldest input that only lowers the watermark: that of a
    *     stalled producer, or of a caller that was blocked or refused
-   * @param sourceTimeMillis the earliest time that a lagging source has declared, or the maximum
+   * @param sourceTimeMillis the earliest time that a lagging source has declared, or else the
+   *     maximum or {@link #IDLE_SOURCE_TIME}
    * @param bufferedKeys those of the query's keys that have an input that timers wait for
    */
   record ReportInputs(
@@ -162,7 +164,18 @@ public sealed interface Request extends Message {
       long delayedNanos,
       long sourceTimeMillis,
       List<BufferedKey> bufferedKeys)
-      implements ToPartition {}
+      implements ToPartition {
+    /**
+     * States that the client has no source, and no unaccepted or delayed input for any partition. A
+     * node that does not know this value takes it for a time that lowers no watermark.
+     */
+    public static final long IDLE_SOURCE_TIME = Long.MAX_VALUE - 1;
+
+    /** Returns whether this answers the queries of all partitions up to {@code queryNanos}. */
+    public boolean isIdle() {
+      return sourceTimeMillis == IDLE_SOURCE_TIME;
+    }
+  }
 
   /**
    * Submits inputs, in position order. Positions that the partition has already accepted are not

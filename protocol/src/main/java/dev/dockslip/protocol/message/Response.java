@@ -118,7 +118,14 @@ public sealed interface Response extends Message {
    * connection of the producer's latest batch, and may arrive before the answer to that batch.
    */
   record InputsCompleted(int partition, String producer, List<InputResult> results)
-      implements Response {}
+      implements Response {
+    /**
+     * Marks the notification that a {@link Request.SubmitEvent} is accepted, and waits to be
+     * processed. Its position is the request's id. No producer has this name, so a client that does
+     * not know the notification ignores it.
+     */
+    public static final String SINGLE_EVENT_PRODUCER = "";
+  }
 
   /**
    * Answers an outbox's batch. The outbox may match it to any of its attempts.

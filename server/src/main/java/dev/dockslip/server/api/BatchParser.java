@@ -3,6 +3,7 @@ package dev.dockslip.server.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.ndjson.EventLineParser;
@@ -13,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects and validates the lines of an NDJSON batch as its chunks arrive. */
 final class BatchParser {
@@ -38,6 +40,15 @@ final class BatchParser {
   List<Line> finishBatch() {
     runParser(parser::finishInput);
     return lines;
+  }
+
+  /** Returns the events of {@code batchLines}, each with {@code traceContext}. */
+  static List<Submission> listSubmissions(
+      List<Line> batchLines, @Nullable TraceContext traceContext) {
+    return batchLines.stream()
+        .map(Line::submission)
+        .map(event -> traceContext == null ? event : event.withTraceContext(traceContext))
+        .toList();
   }
 
   private void addLine(Line line) {

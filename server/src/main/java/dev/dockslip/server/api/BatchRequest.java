@@ -6,6 +6,7 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.StagedInputs;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,11 @@ final class BatchRequest implements BodyHandler {
   private final long previousPosition;
   private final BatchParser parser;
   private final @Nullable TraceContext traceContext;
+
+  private List<Line> batchLines = List.of();
+
+  /** Null until the body is complete. Its indexes are those of {@link #batchLines}. */
+  private @Nullable StagedInputs staged;
 
   /** Whether a failed attempt may have applied events. */
   private boolean mayBeApplied;
@@ -64,9 +72,23 @@ final class BatchRequest implements BodyHandler {
   }
 
   @Override
+  public void finishBody(LongSupplier stallNanos) {
+    batchLines = parser.finishBatch();
+    stageLines(stallNanos);
+  }
+
+  @Override
+  public void releaseBody() {
+    requireNonNull(staged).close();
+  }
+
+  private void stageLines(LongSupplier stallNanos) {
+    staged = client.stageInputs(BatchParser.listSubmissions(batchLines, traceContext), stallNanos);
+  }
+
+  @Override
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
-    List<Line> lines = parser.finishBatch();
-    return submitBatch(lines, memory, /* mayRetry= */ true)
+    return submitBatch(batchLines, memory, /* mayRetry= */ true)
         .exceptionally(
             failure -> {
               Problem problem = Problem.fromFailure(failure);
@@ -107,9 +129,12 @@ final class BatchRequest implements BodyHandler {
                               !outcome.isDone()
                                   || outcome.resultNow() != Outcome.Status.NOT_APPLIED);
               // A joined instance may have been fenced long before this request.
-              return mayRetry && joined != null && isFenced(failure)
-                  ? submitBatch(lines, memory, /* mayRetry= */ false)
-                  : CompletableFuture.failedFuture(failure);
+              if (mayRetry && joined != null && isFenced(failure)) {
+                releaseBody();
+                stageLines(/* stallNanos= */ () -> 0);
+                return submitBatch(lines, memory, /* mayRetry= */ false);
+              }
+              return CompletableFuture.failedFuture(failure);
             });
   }
 
@@ -118,9 +143,9 @@ final class BatchRequest implements BodyHandler {
       Producer producer, List<Line> lines, BatchResults results) {
     checkNoGap(getRequiredPosition(lines), results.getResumePosition());
     return CompletableFuture.allOf(
-            lines.stream()
-                .takeWhile(results::isDuplicate)
-                .map(line -> submitLine(producer, line, results))
+            IntStream.range(0, lines.size())
+                .takeWhile(index -> results.isDuplicate(lines.get(index)))
+                .mapToObj(index -> submitLine(producer, index, results))
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(results::checkNoConflict);
   }
@@ -134,9 +159,9 @@ final class BatchRequest implements BodyHandler {
       List<Line> lines,
       BatchResults results,
       List<CompletableFuture<Outcome.Status>> outcomes) {
-    for (Line line : lines) {
-      if (!results.isDuplicate(line)) {
-        outcomes.add(submitLine(producer, line, results));
+    for (int index = 0; index < lines.size(); index++) {
+      if (!results.isDuplicate(lines.get(index))) {
+        outcomes.add(submitLine(producer, index, results));
       }
     }
     // The flush fails if the producer has, even if no line is new.
@@ -160,9 +185,10 @@ final class BatchRequest implements BodyHandler {
 
   /** The returned future outlives the reply, which only {@code results} may keep. */
   private CompletableFuture<Outcome.Status> submitLine(
-      Producer producer, Line line, BatchResults results) {
-    return producer
-        .submit(line.submission().withTraceContext(traceContext))
+      Producer producer, int index, BatchResults results) {
+    Line line = batchLines.get(index);
+    return requireNonNull(staged)
+        .submit(index, producer)
         .thenApply(
             outcome -> {
               results.addOutcome(line, outcome);

@@ -1,40 +1,17 @@
 package dev.dockslip.server.api;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.dockslip.client.Outcome;
-import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.server.http.ApiRequest;
-import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Concurrency;
 import dev.dockslip.server.http.Json;
-import dev.dockslip.server.http.Problem;
-import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
-import dev.dockslip.server.journal.PayloadJson;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Submits events: one with an idempotency key, or a batch with positions or such keys. */
 final class EventRoutes {
-  private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
-  private static final String PREVIOUS_KEY_HEADER = "Previous-Idempotency-Key";
-
-  /** A string of RFC 8941. */
-  private static final Pattern QUOTED_STRING =
-      Pattern.compile("\"(?:[ !#-\\[\\]-~]|\\\\[\"\\\\])*+\"");
-
-  private static final int MAX_ASCII_CHARACTER = 0x7f;
-  private static final Duration DEFAULT_WAIT = Duration.ofSeconds(10);
   private static final int MAX_BATCH_BYTES = 32 << 20;
-
-  private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
 
   private final ApiContext context;
   private final EventLoop loop;
@@ -52,7 +29,7 @@ final class EventRoutes {
             .acceptQuery(ApiContext.WAIT_PARAMETER)
             .acceptBody(Limits.MAX_PAYLOAD_BYTES, Json.MEDIA_TYPE, "application/octet-stream")
             .allowConcurrency(EventRoutes::classifyEvent)
-            .handleBody(this::submitEvent),
+            .handleChunks(request -> new EventRequest(context, request)),
         Route.post("/v1/events", Role.PRODUCE)
             .acceptQuery("producer", "previous_position", "acknowledgement")
             .acceptBody(MAX_BATCH_BYTES, "application/x-ndjson", "application/jsonl")
@@ -72,115 +49,6 @@ final class EventRoutes {
   private static Concurrency classifyEvent(ApiRequest request) {
     return new Concurrency.Write(
         List.of(request.getParameter("type"), request.getParameter("key")),
-        request.headers().contains(PREVIOUS_KEY_HEADER));
-  }
-
-  private CompletableFuture<ApiResponse> submitEvent(ApiRequest request, byte[] body) {
-    Submission submission =
-        Submission.ofBytes(
-                context.getKeyType(request), request.getParameter("key"), readEvent(request, body))
-            .withTraceContext(request.findTraceContext());
-    String key = getIdempotencyKey(request);
-    String namedPreviousKey = findKeyHeader(request, PREVIOUS_KEY_HEADER);
-    // HTTP gives other bytes no encoding, so the same key would differ between clients. Earlier
-    // releases stored them as Latin-1. An event that follows itself can only be a repeat of those.
-    String previousKey = isAscii(key) ? namedPreviousKey : key;
-    return context
-        .getClient()
-        .submitEvent(submission, key, previousKey, ApiContext.getWait(request, DEFAULT_WAIT))
-        .exceptionally(
-            failure -> {
-              Problem problem = Problem.fromFailure(failure);
-              throw problem.getType() == ProblemType.PREDECESSOR_MISSING
-                      && !isAscii(requireNonNull(previousKey))
-                  ? describeEncodingError(
-                      isAscii(key) ? PREVIOUS_KEY_HEADER : IDEMPOTENCY_KEY_HEADER)
-                  : problem;
-            })
-        .handle(EventRoutes::describeOutcome);
-  }
-
-  private static boolean isAscii(String text) {
-    return text.chars().allMatch(character -> character <= MAX_ASCII_CHARACTER);
-  }
-
-  private static Problem describeEncodingError(String header) {
-    return new Problem(
-        ProblemType.INVALID_REQUEST,
-        "header "
-            + header
-            + " has a character outside ASCII, and names no stored event; percent-encode the key, in every client that sends it");
-  }
-
-  private static byte[] readEvent(ApiRequest request, byte[] body) {
-    if (body.length == 0) {
-      throw new IllegalArgumentException("the body is empty; expected an event");
-    }
-    if (!request.mediaType().equals(Json.MEDIA_TYPE)) {
-      return body;
-    }
-    byte[] event = Json.removeByteOrderMark(body);
-    String error = Json.findSyntaxError(event);
-    if (error != null) {
-      throw new IllegalArgumentException("the body is not JSON in UTF-8: " + error);
-    }
-    return event;
-  }
-
-  private static String getIdempotencyKey(ApiRequest request) {
-    String value = findKeyHeader(request, IDEMPOTENCY_KEY_HEADER);
-    if (value == null) {
-      throw new Problem(
-          ProblemType.IDEMPOTENCY_KEY_MISSING,
-          "send a unique value, such as the event's id, in header Idempotency-Key, and the same value with every retry");
-    }
-    return value;
-  }
-
-  /** The header is defined as a quoted string. Most clients send it bare, which means the same. */
-  private static @Nullable String findKeyHeader(ApiRequest request, String name) {
-    List<String> values = request.headers().getAll(name);
-    if (values.isEmpty()) {
-      return null;
-    }
-    if (values.size() > 1) {
-      throw new IllegalArgumentException("header " + name + " is repeated: " + values);
-    }
-    String value = values.getFirst();
-    if (!value.startsWith("\"")) {
-      return value;
-    }
-    if (!QUOTED_STRING.matcher(value).matches()) {
-      throw new IllegalArgumentException(
-          "header "
-              + name
-              + " starts with a quote, but is not one quoted ASCII string whose only escapes are \\\" and \\\\: "
-              + value);
-    }
-    return value.substring(1, value.length() - 1).translateEscapes();
-  }
-
-  private static ApiResponse describeOutcome(
-      @Nullable Outcome outcome, @Nullable Throwable failure) {
-    if (outcome == null) {
-      Problem problem = Problem.fromFailure(requireNonNull(failure));
-      throw problem.getType() == ProblemType.CONFLICT
-          ? new Problem(ProblemType.IDEMPOTENCY_KEY_REUSED, requireNonNull(problem.getMessage()))
-          : problem;
-    }
-    byte[] reply = outcome.reply();
-    return switch (outcome.status()) {
-      case PROCESSED ->
-          ApiResponse.ofJson(
-              new EventResult(
-                  outcome.status(), reply == null ? null : PayloadJson.convertToJson(reply)));
-      case ACCEPTED -> ApiResponse.ofJson(202, new EventResult(outcome.status(), null));
-      case FAILED -> throw new Problem(ProblemType.EVENT_FAILED, requireNonNull(outcome.error()));
-      case NOT_APPLIED ->
-          throw new Problem(ProblemType.UNAVAILABLE, requireNonNull(outcome.error()));
-      case UNKNOWN -> throw new Problem(ProblemType.TIMEOUT, requireNonNull(outcome.error()));
-      case CONFLICT, POSITION_USED ->
-          throw new IllegalStateException("a single event has outcome " + outcome);
-    };
+        request.headers().contains(EventRequest.PREVIOUS_KEY_HEADER));
   }
 }

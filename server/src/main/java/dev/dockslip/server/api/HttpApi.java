@@ -29,6 +29,9 @@ public final class HttpApi implements AutoCloseable {
   private static final ClientSettings CLIENT_SETTINGS =
       ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5));
 
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final NettyEventLoop eventLoop = new NettyEventLoop("http");
   private final NettyNetwork network;
   private final Authorizer authorizer;
@@ -89,6 +92,21 @@ public final class HttpApi implements AutoCloseable {
                     connect(clientAddress);
                   }
                 });
+  }
+
+  /**
+   * Closes the node's client, so that no timer waits for it, once the inputs of its last requests
+   * have been accepted. The listener must be closed already.
+   */
+  public void closeClient() throws InterruptedException {
+    DockslipClient client = connection.getNow(null);
+    if (client != null) {
+      long endNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+      while (!client.checkDrained().join() && System.nanoTime() - endNanos < 0) {
+        Thread.sleep(DRAIN_POLL_INTERVAL);
+      }
+      client.closeAsync().join();
+    }
   }
 
   /** Ends all connections. The outcome of their unanswered requests is unknown. */

@@ -2,8 +2,8 @@ package dev.dockslip.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
+import dev.dockslip.client.StagedInputs;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.transport.EventLoop;
@@ -16,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +40,25 @@ final class IdempotentBatchDelivery {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_IN_FLIGHT_COUNT = 1024;
   private static final int MIN_IN_FLIGHT_COUNT = 16;
+
+  /** Includes the accepted lines that wait for their processing, and hold up no other key's. */
+  private static final int MAX_UNANSWERED_COUNT = 8 * MAX_IN_FLIGHT_COUNT;
+
   private static final int MAX_LISTED_CONFLICT_COUNT = 1000;
 
-  /** See {@link DockslipClient#submitEventAfter}. */
+  /** See {@link StagedInputs#submitEvent}. */
   interface Submitter {
     CompletableFuture<Outcome> submitEvent(
-        Submission event, String idempotencyKey, List<String> previousKeys, Duration maxWait);
+        int index,
+        String idempotencyKey,
+        List<String> previousKeys,
+        Duration maxWait,
+        Runnable onAcceptance);
   }
 
   private final Submitter submitter;
   private final EventLoop loop;
+  private final List<Line> lines;
   private final boolean awaitsProcessing;
   private final BatchResults results;
   private final long startNanos;
@@ -60,7 +71,12 @@ final class IdempotentBatchDelivery {
   private final SequencedSet<KeyQueue> readyQueues = new LinkedHashSet<>();
   private final SequencedSet<KeyQueue> refusedQueues = new LinkedHashSet<>();
   private int maxInFlightCount = MAX_IN_FLIGHT_COUNT;
-  private int inFlightCount;
+
+  /** The indexes of the unanswered lines that have not been accepted. */
+  private final Set<Integer> inFlightIndexes = new HashSet<>();
+
+  private int unansweredCount;
+  private boolean isRefusedSinceProgress;
   private long lastProgressNanos;
   private OptionalLong firstTimeoutNanos = OptionalLong.empty();
   private boolean hasRecurringTimeouts;
@@ -75,16 +91,17 @@ final class IdempotentBatchDelivery {
       MemoryReservation memory) {
     this.submitter = submitter;
     this.loop = loop;
+    this.lines = lines;
     this.awaitsProcessing = awaitsProcessing;
     results = new BatchResults(lines, awaitsProcessing, memory);
     startNanos = loop.getNanoTime();
     lastProgressNanos = startNanos;
     Map<List<String>, KeyQueue> queuesByKey = new HashMap<>();
-    for (Line line : lines) {
-      Submission event = line.submission();
+    for (int index = 0; index < lines.size(); index++) {
+      Submission event = lines.get(index).submission();
       KeyQueue queue =
           queuesByKey.computeIfAbsent(List.of(event.keyType(), event.key()), _ -> new KeyQueue());
-      queue.lines.add(line);
+      queue.lineIndexes.add(index);
       readyQueues.add(queue);
     }
   }
@@ -94,6 +111,11 @@ final class IdempotentBatchDelivery {
     return completion.thenApply(_ -> createResponse());
   }
 
+  /** Returns for how long refusals have kept every line from being stored. */
+  long getStallNanos() {
+    return isRefusedSinceProgress ? loop.getNanoTime() - lastProgressNanos : 0;
+  }
+
   private void submitLines() {
     long nowNanos = loop.getNanoTime();
     boolean hasFailed =
@@ -101,7 +123,10 @@ final class IdempotentBatchDelivery {
             && (hasRecurringTimeouts || nowNanos - lastProgressNanos >= TIMEOUT_NANOS);
     Duration maxWait =
         Duration.ofNanos(awaitsProcessing ? Math.max(0, startNanos + TIMEOUT_NANOS - nowNanos) : 0);
-    while (!hasFailed && inFlightCount < maxInFlightCount && !readyQueues.isEmpty()) {
+    while (!hasFailed
+        && inFlightIndexes.size() < maxInFlightCount
+        && unansweredCount < MAX_UNANSWERED_COUNT
+        && !readyQueues.isEmpty()) {
       KeyQueue queue = readyQueues.getFirst();
       if (queue.advanceToSendableLine()) {
         submitNextLine(queue, maxWait);
@@ -109,7 +134,7 @@ final class IdempotentBatchDelivery {
         readyQueues.removeFirst();
       }
     }
-    if (inFlightCount > 0) {
+    if (unansweredCount > 0) {
       return;
     }
     if (hasFailed || refusedQueues.isEmpty()) {
@@ -131,20 +156,27 @@ final class IdempotentBatchDelivery {
 
   private void submitNextLine(KeyQueue queue, Duration maxWait) {
     List<String> previousKeys = queue.listUnstoredPredecessors();
-    Line line = queue.lines.get(queue.nextIndex++);
+    int index = queue.lineIndexes.get(queue.nextIndex++);
+    Line line = lines.get(index);
     CompletableFuture<Outcome> outcome;
     try {
       outcome =
           submitter.submitEvent(
-              line.submission(), requireNonNull(line.idempotencyKey()), previousKeys, maxWait);
+              index,
+              requireNonNull(line.idempotencyKey()),
+              previousKeys,
+              maxWait,
+              () -> handleAcceptance(index));
     } catch (RuntimeException refusal) {
       outcome = CompletableFuture.failedFuture(refusal);
     }
-    inFlightCount++;
+    inFlightIndexes.add(index);
+    unansweredCount++;
     var _ =
         outcome.whenCompleteAsync(
             (result, failure) -> {
-              inFlightCount--;
+              inFlightIndexes.remove(index);
+              unansweredCount--;
               if (failure == null) {
                 addOutcome(line, result);
               } else {
@@ -159,6 +191,11 @@ final class IdempotentBatchDelivery {
               submitLines();
             },
             loop);
+  }
+
+  private void handleAcceptance(int index) {
+    inFlightIndexes.remove(index);
+    submitLines();
   }
 
   private void addOutcome(Line line, Outcome outcome) {
@@ -176,6 +213,7 @@ final class IdempotentBatchDelivery {
   private void markStored(Line line) {
     storedLineNumbers.set(line.number());
     lastProgressNanos = loop.getNanoTime();
+    isRefusedSinceProgress = false;
   }
 
   /** The progress of other partitions must not prolong the wait for an unavailable one. */
@@ -194,6 +232,7 @@ final class IdempotentBatchDelivery {
       markStored(line);
       return;
     }
+    isRefusedSinceProgress = true;
     if (firstRefusal == null) {
       ProblemType type =
           problem.getType() == ProblemType.PREDECESSOR_MISSING
@@ -227,7 +266,7 @@ final class IdempotentBatchDelivery {
 
   /** The lines of one key. */
   private final class KeyQueue {
-    private final List<Line> lines = new ArrayList<>(1);
+    private final List<Integer> lineIndexes = new ArrayList<>(1);
     private int firstUnstoredIndex;
     private int nextIndex;
 
@@ -235,12 +274,13 @@ final class IdempotentBatchDelivery {
     boolean advanceToSendableLine() {
       firstUnstoredIndex = skipStoredLines(firstUnstoredIndex);
       nextIndex = skipStoredLines(nextIndex);
-      return nextIndex < lines.size()
+      return nextIndex < lineIndexes.size()
           && nextIndex - firstUnstoredIndex <= Limits.MAX_PREDECESSOR_COUNT;
     }
 
     List<String> listUnstoredPredecessors() {
-      return lines.subList(firstUnstoredIndex, nextIndex).stream()
+      return lineIndexes.subList(firstUnstoredIndex, nextIndex).stream()
+          .map(lines::get)
           .filter(line -> !storedLineNumbers.get(line.number()))
           .map(line -> requireNonNull(line.idempotencyKey()))
           .toList();
@@ -248,7 +288,8 @@ final class IdempotentBatchDelivery {
 
     private int skipStoredLines(int startIndex) {
       int index = startIndex;
-      while (index < lines.size() && storedLineNumbers.get(lines.get(index).number())) {
+      while (index < lineIndexes.size()
+          && storedLineNumbers.get(lines.get(lineIndexes.get(index)).number())) {
         index++;
       }
       return index;

@@ -1,15 +1,21 @@
 package dev.dockslip.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.StagedInputs;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.BodyHandler;
 import dev.dockslip.server.http.MemoryReservation;
+import dev.dockslip.server.ndjson.EventLineParser.Line;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One NDJSON batch whose lines have idempotency keys instead of a producer's positions. */
@@ -19,6 +25,13 @@ final class IdempotentBatchRequest implements BodyHandler {
   private final BatchParser parser;
   private final boolean awaitsProcessing;
   private final @Nullable TraceContext traceContext;
+  private List<Line> lines = List.of();
+
+  /** Null until the body is complete. */
+  private @Nullable StagedInputs staged;
+
+  /** Null until the request runs. */
+  private @Nullable IdempotentBatchDelivery delivery;
 
   IdempotentBatchRequest(ApiContext context, EventLoop loop, ApiRequest request) {
     if (request.parameters().containsKey("previous_position")) {
@@ -39,13 +52,24 @@ final class IdempotentBatchRequest implements BodyHandler {
   }
 
   @Override
+  public void finishBody(LongSupplier stallNanos) {
+    lines = parser.finishBatch();
+    staged =
+        client.stageInputs(
+            BatchParser.listSubmissions(lines, traceContext),
+            () -> delivery == null ? stallNanos.getAsLong() : delivery.getStallNanos());
+  }
+
+  @Override
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
-    IdempotentBatchDelivery.Submitter submitter =
-        (event, idempotencyKey, previousKeys, maxWait) ->
-            client.submitEventAfter(
-                event.withTraceContext(traceContext), idempotencyKey, previousKeys, maxWait);
-    return new IdempotentBatchDelivery(
-            submitter, loop, parser.finishBatch(), awaitsProcessing, memory)
-        .start();
+    delivery =
+        new IdempotentBatchDelivery(
+            requireNonNull(staged)::submitEvent, loop, lines, awaitsProcessing, memory);
+    return delivery.start();
+  }
+
+  @Override
+  public void releaseBody() {
+    requireNonNull(staged).close();
   }
 }

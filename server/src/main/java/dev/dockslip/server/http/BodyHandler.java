@@ -2,12 +2,24 @@ package dev.dockslip.server.http;
 
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
-/** Receives the body of one request as it arrives. Either method may throw to refuse it. */
+/** Receives the body of one request as it arrives. Its methods may throw to refuse it. */
 public interface BodyHandler {
   /** Takes the next part of the body. {@code chunk} is valid during the call only. */
   void addChunk(ByteBuf chunk);
 
+  /**
+   * Follows the last chunk, while the request may still have to wait for earlier ones of its
+   * connection.
+   *
+   * @param stallNanos returns for how long that wait has made no progress, or 0 once it is over
+   */
+  default void finishBody(LongSupplier stallNanos) {}
+
   /** Runs the request, after the last chunk. What it accumulates is charged to {@code memory}. */
   CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory);
+
+  /** Follows {@link #finishBody} once the request has its response, even if it has never run. */
+  default void releaseBody() {}
 }

@@ -50,6 +50,9 @@ final class Exchange {
   /** Null before the request is admitted, and once it has been refused or started. */
   private @Nullable BodyHandler bodyHandler;
 
+  /** The handler of a complete body, until the response. */
+  private @Nullable BodyHandler finishedBody;
+
   /** Null unless the body is still arriving, and has to be decoded. */
   private @Nullable EncodedBody encodedBody;
 
@@ -107,6 +110,10 @@ final class Exchange {
         encodedBody = null;
         bodyBytes = 0;
         encoded.decodeBody(chunk -> acceptChunk(chunk, handler::addChunk));
+      }
+      if (content instanceof LastHttpContent) {
+        handler.finishBody(() -> bodyHandler == null ? 0 : sequencer.getNanosSinceLastStart());
+        finishedBody = handler;
       }
     } catch (RuntimeException exception) {
       failRequest(exception);
@@ -276,6 +283,10 @@ final class Exchange {
 
   private void completeRequest(@Nullable ApiResponse result, @Nullable Throwable failure) {
     releaseMemory();
+    if (finishedBody != null) {
+      finishedBody.releaseBody();
+      finishedBody = null;
+    }
     bodyHandler = null;
     encodedBody = null;
     response =

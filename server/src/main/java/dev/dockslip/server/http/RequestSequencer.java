@@ -19,6 +19,7 @@ final class RequestSequencer {
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
   private final ArrayDeque<Exchange> running = new ArrayDeque<>();
   private int readWindow = MIN_READ_WINDOW;
+  private long lastStartNanos = System.nanoTime();
   private boolean isStarting;
 
   RequestSequencer(BooleanSupplier isClientReading) {
@@ -43,6 +44,10 @@ final class RequestSequencer {
     startRequests();
   }
 
+  long getNanosSinceLastStart() {
+    return System.nanoTime() - lastStartNanos;
+  }
+
   boolean hasWaitingRequests() {
     return !waiting.isEmpty();
   }
@@ -64,6 +69,7 @@ final class RequestSequencer {
     while (!waiting.isEmpty() && mayStart(waiting.element())) {
       Exchange exchange = waiting.remove();
       running.add(exchange);
+      lastStartNanos = System.nanoTime();
       exchange.runRequest();
     }
     isStarting = false;

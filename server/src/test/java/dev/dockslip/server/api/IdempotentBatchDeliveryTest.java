@@ -145,7 +145,13 @@ class IdempotentBatchDeliveryTest {
   private CompletableFuture<ApiResponse> deliverBatch(List<Line> lines) {
     CompletableFuture<ApiResponse> response =
         new IdempotentBatchDelivery(
-                this::submitEvent, loop, lines, /* awaitsProcessing= */ true, _ -> true)
+                (index, idempotencyKey, previousKeys, maxWait, _) ->
+                    submitEvent(
+                        lines.get(index).submission(), idempotencyKey, previousKeys, maxWait),
+                loop,
+                lines,
+                /* awaitsProcessing= */ true,
+                _ -> true)
             .start();
     loop.runAllTasks();
     assertThat(response).isDone();
