@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.server.cluster.LocalCluster;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class SourceLagTest {
                 .start();
         DockslipClient client = DockslipClient.connect(cluster.getClientAddresses())) {
       assertLaggingPartitionLowersTheWatermark(client);
-      waitUntilCurrentSourceHasACompleteFiring(client);
+      assertCurrentSourceHasCompleteFiringsUntilItStalls(client);
     }
   }
 
@@ -84,7 +85,8 @@ class SourceLagTest {
   }
 
   /** A pause of a node also makes a firing incomplete, so this takes as many pings as it needs. */
-  private void waitUntilCurrentSourceHasACompleteFiring(DockslipClient client) throws Exception {
+  private void assertCurrentSourceHasCompleteFiringsUntilItStalls(DockslipClient client)
+      throws Exception {
     fixture.broker.createTopic(TOPIC, 1);
     var stopRequest = new CompletableFuture<Void>();
     CompletableFuture<Void> termination =
@@ -100,9 +102,25 @@ class SourceLagTest {
         waitUntil(() -> termination.isDone() || !listDueTimes(client).equals(dueTimes));
         assertThat(termination).isNotDone();
       }
+      assertUnreachableBrokerLowersTheWatermark(client);
     } finally {
       stopRequest.complete(null);
       termination.join();
+    }
+  }
+
+  /** The source's thread waits for the broker, while its client keeps answering. */
+  private void assertUnreachableBrokerLowersTheWatermark(DockslipClient client) throws Exception {
+    fixture.broker.pause();
+    try (var producer = client.openProducer(ProducerSettings.anonymous())) {
+      byte[] ping = KafkaFixture.createPing(TOPIC, "unreachable", "ping").value();
+      producer.submit(Submission.ofBytes("shipment", "unreachable", ping)).join();
+
+      waitUntil(() -> !listFirings(client, "unreachable").isEmpty());
+      assertThat(listFirings(client, "unreachable"))
+          .allMatch(firing -> firing.inputWatermarkMillis() < firing.dueTimeMillis());
+    } finally {
+      fixture.broker.resume();
     }
   }
 
