@@ -68,7 +68,13 @@ final class VirtualCluster implements InvocationEnvironment.PreviewSink {
     for (Request.SubmitEvent event : events) {
       resendActions.add(
           () ->
-              node.sendRequest(event, response -> responses.put(event.idempotencyKey(), response)));
+              node.sendRequest(
+                  event,
+                  response -> {
+                    if (!(response instanceof Response.InputsCompleted)) {
+                      responses.put(event.idempotencyKey(), response);
+                    }
+                  }));
     }
     try {
       resendActions.forEach(Runnable::run);

@@ -50,7 +50,7 @@ class ClientPopulationTest extends SimulatedScenario {
         defaults.nodeCount(),
         defaults.joiningNodeCount(),
         defaults.clusterSettings(),
-        defaults.replicaCount(),
+        Math.min(defaults.replicaCount(), foundingNodeCount),
         defaults.partitionIds(),
         defaults.nodeSettings(),
         defaults.logSettings(),
