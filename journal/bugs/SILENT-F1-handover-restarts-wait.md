@@ -7,6 +7,6 @@ one partition had three leaders in 10 s, and its timers were up to 8.8 s late. T
 
 **Fix.** A wait of over 1 s is stored in the client's row, and a successor continues it. After an outage that is longer than the grace period it
 starts again, since the overdue timers would otherwise fire before a client that has returned can answer. The minute after which a client is forgotten
-still starts again, which only keeps firings incomplete for longer.
+still started again, until [RECORD2-F3](RECORD2-F3-silent-client-expiry.md).
 
 **Tests.** `SilentClientTest` and `SlowClientTimerTest.handoverDoesNotRestartTheWaitForASilentClient`.

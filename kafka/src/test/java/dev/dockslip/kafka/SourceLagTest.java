@@ -98,7 +98,7 @@ class SourceLagTest {
       while (listFirings(client, TOPIC).stream()
           .noneMatch(firing -> firing.inputWatermarkMillis() == firing.dueTimeMillis())) {
         List<Long> dueTimes = listDueTimes(client);
-        KafkaFixture.sendPings(fixture.broker, TOPIC, 0, 1);
+        sendPingAndAbortedPing();
         waitUntil(() -> termination.isDone() || !listDueTimes(client).equals(dueTimes));
         assertThat(termination).isNotDone();
       }
@@ -106,6 +106,19 @@ class SourceLagTest {
     } finally {
       stopRequest.complete(null);
       termination.join();
+    }
+  }
+
+  /** Leaves offsets without an event at the topic's end, which the source has to pass too. */
+  private void sendPingAndAbortedPing() throws InterruptedException {
+    try (var producer = fixture.broker.getClients().createProducer(TOPIC)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var _ = producer.send(KafkaFixture.createPing(TOPIC, TOPIC, "ping"));
+      producer.commitTransaction();
+      producer.beginTransaction();
+      KafkaRequests.awaitResult(producer.send(KafkaFixture.createPing(TOPIC, TOPIC, "aborted")));
+      producer.abortTransaction();
     }
   }
 

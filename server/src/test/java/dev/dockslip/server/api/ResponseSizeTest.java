@@ -99,6 +99,7 @@ class ResponseSizeTest {
                         new OpenProducers(loop),
                         new ApiRequest(Map.of("producer", "batch"), EmptyHttpHeaders.INSTANCE, ""));
                 batch.addChunk(Unpooled.copiedBuffer(body, UTF_8));
+                batch.finishBody(/* stallNanos= */ () -> 0);
                 return batch.finishRequest(memory);
               },
               loop));
