@@ -178,7 +178,7 @@ final class ClientLoop {
             try {
               closeActivities(/* includesTransports= */ false);
             } finally {
-              var unused = lastOperation.get().thenRunAsync(this::terminate, eventLoop::execute);
+              var unused = lastOperation.get().thenRunAsync(this::terminate, eventLoop);
             }
           });
     }

@@ -58,7 +58,7 @@ public final class TimerIndex {
 
   public record Hint(long time, KeyId keyId) {}
 
-  private record Page(ArrayDeque<Hint> hints, KeyLookup lookup) {}
+  record Page(ArrayDeque<Hint> hints, KeyLookup lookup) {}
 
   private final Journal journal;
   private final KeyLoader keyLoader;

@@ -38,7 +38,7 @@ class HttpTimerOrderTest {
   private static ScriptedCluster cluster;
 
   /** What holds a cancellation back. Each waits behind the events of paused keys. */
-  private enum Delay {
+  enum Delay {
     LAST_LINE_OF_BATCH,
     PIPELINED_EVENT,
     PIPELINED_BATCH_WITH_KEYS,

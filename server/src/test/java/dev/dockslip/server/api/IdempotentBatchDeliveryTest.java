@@ -145,9 +145,8 @@ class IdempotentBatchDeliveryTest {
   private CompletableFuture<ApiResponse> deliverBatch(List<Line> lines) {
     CompletableFuture<ApiResponse> response =
         new IdempotentBatchDelivery(
-                (index, idempotencyKey, previousKeys, maxWait, _) ->
-                    submitEvent(
-                        lines.get(index).submission(), idempotencyKey, previousKeys, maxWait),
+                (index, idempotencyKey, previousKeys, _, _) ->
+                    submitEvent(lines.get(index).submission(), idempotencyKey, previousKeys),
                 loop,
                 lines,
                 /* awaitsProcessing= */ true,
@@ -159,7 +158,7 @@ class IdempotentBatchDeliveryTest {
   }
 
   private CompletableFuture<Outcome> submitEvent(
-      Submission event, String idempotencyKey, List<String> previousKeys, Duration maxWait) {
+      Submission event, String idempotencyKey, List<String> previousKeys) {
     assertThat(previousKeys.size()).isLessThanOrEqualTo(Limits.MAX_PREDECESSOR_COUNT);
     CompletableFuture<Outcome> answer = new CompletableFuture<>();
     if (isUnanswered.test(idempotencyKey)) {
