@@ -30,6 +30,9 @@ public final class BackupFixture implements ApplicationProvider, KeyedHandler<St
   /** Every key has received the first before the split, and the second after it. */
   static final List<String> CARRIERS = List.of("first carrier", "second carrier");
 
+  /** The writer's setting. Under it, a fixture's log and its erasure expire with its age. */
+  static final String ERASURE_DEADLINE = "24h";
+
   static LocalClusterBuilder configureCluster(Path directory) {
     return LocalCluster.builder(directory)
         .nodeCount(1)
@@ -38,7 +41,6 @@ public final class BackupFixture implements ApplicationProvider, KeyedHandler<St
         .setting("cluster.id", "0b6f3c1e-8a52-4d97-b3e4-71c9d2a5f680")
         .setting("archive.uri", directory.resolve("archive").toString())
         .setting("archive.upload-interval", "200ms")
-        .setting("erasure.deadline", "24h")
         .setting("log.retention", "8MiB")
         .setting("limits.min-free-disk", "16MiB")
         .jvmOptions(ScriptedCluster.JVM_OPTIONS);

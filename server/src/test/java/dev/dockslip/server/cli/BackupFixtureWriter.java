@@ -31,7 +31,10 @@ class BackupFixtureWriter {
     Path file = Path.of(System.getProperty("fixture.file"));
     assertThat(file).as("a stored fixture is never replaced").doesNotExist();
 
-    try (LocalCluster cluster = BackupFixture.configureCluster(directory).start();
+    try (LocalCluster cluster =
+            BackupFixture.configureCluster(directory)
+                .setting("erasure.deadline", BackupFixture.ERASURE_DEADLINE)
+                .start();
         DockslipClient client = DockslipClient.connect(cluster.getClientAddresses())) {
       try (Producer producer =
           client.openProducer(ProducerSettings.named(BackupFixture.PRODUCER))) {

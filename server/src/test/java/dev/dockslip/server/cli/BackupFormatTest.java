@@ -47,6 +47,7 @@ class BackupFormatTest {
       runCommand("restore", "--config", file).expectSuccess();
       cluster.start();
       checkContents(cluster);
+      checkJournals(cluster);
     }
   }
 
@@ -54,6 +55,20 @@ class BackupFormatTest {
   @MethodSource("listFixtures")
   void continuesFromAStoredDataDirectory(Path fixture) throws IOException {
     try (LocalCluster cluster = extractFixture(fixture, "archive", "node-1").create()) {
+      cluster.startAndRecover();
+      checkContents(cluster);
+      checkJournals(cluster);
+    }
+  }
+
+  /** Whether the journals outlast the start depends on the fixture's age. */
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void continuesFromAStoredPurgeMark(Path fixture) throws IOException {
+    try (LocalCluster cluster =
+        extractFixture(fixture, "archive", "node-1")
+            .setting("erasure.deadline", BackupFixture.ERASURE_DEADLINE)
+            .create()) {
       cluster.startAndRecover();
       checkContents(cluster);
     }
@@ -82,10 +97,15 @@ class BackupFormatTest {
       for (String key : KEYS) {
         assertThat(awaitResult(client.getStateReader().readValue(SHIPMENTS, key, SHIPMENT)))
             .contains(new BackupFixture.Shipment(CARRIERS.getLast(), 2));
-        assertThat(countJournalRecords(client, key)).isEqualTo(2);
       }
       assertThat(awaitResult(client.getStateReader().readValue(SHIPMENTS, ERASED_KEY, SHIPMENT)))
           .isEmpty();
+    }
+  }
+
+  private static void checkJournals(LocalCluster cluster) {
+    try (DockslipClient client = DockslipClient.connect(cluster.getClientAddresses())) {
+      KEYS.forEach(key -> assertThat(countJournalRecords(client, key)).as(key).isEqualTo(2));
       assertThat(countJournalRecords(client, ERASED_KEY)).isZero();
     }
   }
