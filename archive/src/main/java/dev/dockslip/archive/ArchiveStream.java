@@ -124,6 +124,18 @@ public final class ArchiveStream {
     return page;
   }
 
+  /** Returns the point after the entry at {@code index}, or null if no segment has it. */
+  public @Nullable LogPoint findPoint(long index) throws IOException {
+    for (SegmentRange range : listSegmentsAround(index)) {
+      if (range.previousIndex() <= index && index <= range.lastIndex()) {
+        Segment segment = readSegment(range);
+        int entryCount = (int) (index - range.previousIndex());
+        return segment.header().start().advancePast(segment.entries().subList(0, entryCount));
+      }
+    }
+    return null;
+  }
+
   /** Reads one entry of the segment {@code range}. Returns null if that segment is missing. */
   public @Nullable Entry readEntry(SegmentRange range, long index) throws IOException {
     return Segment.fetchEntry(store, getSegmentName(range), index);

@@ -14,7 +14,6 @@ import dev.dockslip.storage.state.StoreDirectory;
 import dev.dockslip.storage.state.StoreRepair;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -47,7 +46,7 @@ final class DataDirectory {
           "cannot bootstrap node %d: with setting cluster.seeds, it joins a running cluster; start it instead"
               .formatted(configuration.nodeId()));
     }
-    if (Files.exists(path.resolve("log")) || Files.exists(path.resolve("state"))) {
+    if (RestoreMarker.holdsData(path)) {
       throw new ConfigurationException(
           "cannot bootstrap node %d: %s already holds a node's data"
               .formatted(configuration.nodeId(), path));

@@ -3,7 +3,9 @@ package dev.dockslip.server;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +22,22 @@ final class RestoreMarker {
     file = directory.resolve("restore-incomplete");
   }
 
+  /** An empty {@code log} or {@code state} is no data. It may link to another volume. */
+  static boolean holdsData(Path directory) {
+    for (String name : DATA_NAMES) {
+      try (Stream<Path> children = Files.list(directory.resolve(name))) {
+        if (children.findAny().isPresent()) {
+          return true;
+        }
+      } catch (NoSuchFileException _) {
+        // The node creates it.
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot list " + directory.resolve(name), exception);
+      }
+    }
+    return false;
+  }
+
   /** Refuses a directory whose restore has failed or still runs. */
   void checkAbsent() {
     if (Files.exists(file)) {
@@ -31,8 +49,7 @@ final class RestoreMarker {
 
   /** Refuses a directory that holds data, other than that of an incomplete restore. */
   void checkRestorable() {
-    if (!Files.exists(file)
-        && DATA_NAMES.stream().map(directory::resolve).anyMatch(Files::exists)) {
+    if (!Files.exists(file) && holdsData(directory)) {
       throw new ConfigurationException(
           "cannot restore into %s: it already holds a node's data".formatted(directory));
     }
@@ -46,8 +63,8 @@ final class RestoreMarker {
     DurableFiles.syncPath(directory);
     for (String name : DATA_NAMES) {
       if (Files.exists(directory.resolve(name))) {
-        try (Stream<Path> paths = Files.walk(directory.resolve(name))) {
-          for (Path path : paths.toList().reversed()) {
+        try (Stream<Path> paths = Files.walk(directory.resolve(name).toRealPath())) {
+          for (Path path : paths.skip(1).toList().reversed()) {
             Files.delete(path);
           }
         }

@@ -115,18 +115,12 @@ public final class FirstBackup {
 
   /** Lists the children at {@code index}, or none if that entry has expired or is damaged. */
   private static Set<Integer> listChildIds(ArchiveStream stream, long index) throws IOException {
-    for (SegmentRange range :
-        index == 0 ? List.<SegmentRange>of() : stream.listSegmentsAround(index)) {
-      if (range.previousIndex() <= index && index <= range.lastIndex()) {
-        try {
-          LogPoint point =
-              stream.readSegment(range).listPoints().get((int) (index - range.previousIndex()));
-          return point.summary().getChildren().keySet();
-        } catch (ArchiveException _) {
-          // The restore names it if it needs it.
-        }
-      }
+    try {
+      LogPoint point = index == 0 ? null : stream.findPoint(index);
+      return point == null ? Set.of() : point.summary().getChildren().keySet();
+    } catch (ArchiveException _) {
+      // The restore names it if it needs it.
+      return Set.of();
     }
-    return Set.of();
   }
 }

@@ -1,11 +1,13 @@
 package dev.dockslip.archive.upload;
 
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.ArchivedLogReader;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
@@ -66,15 +68,34 @@ public final class NodeArchive implements LogArchive {
 
   @Override
   public CompletableFuture<Optional<Entry>> readEntry(
-      long timelineId, int partition, int recoveryId, long index) {
+      long timelineId, Placement.Partition group, int recoveryId, long index) {
     return environment.runRequest(
         environment.journalExecutor(),
-        () -> Optional.ofNullable(logReader.readEntry(timelineId, partition, recoveryId, index)));
+        () ->
+            Optional.ofNullable(
+                logReader.readEntry(
+                    timelineId,
+                    group.id(),
+                    recoveryId,
+                    index,
+                    entry -> GroupHistory.includesEntry(group, entry))));
   }
 
   @Override
   public CompletableFuture<Long> findLastTimelineId() {
     return runQuery(archive::findLastTimelineId);
+  }
+
+  @Override
+  public CompletableFuture<?> checkHasTimeline() {
+    return runQuery(
+        () -> {
+          if (archive.listTimelineIds().isEmpty()) {
+            throw new ArchiveException(
+                "the archive of %s is empty; its volume may not be mounted".formatted(archive));
+          }
+          return true;
+        });
   }
 
   @Override

@@ -31,10 +31,13 @@ public interface LogArchive {
 
   /** Reads an entry of a partition's history, unless it has expired or was never uploaded. */
   CompletableFuture<Optional<Entry>> readEntry(
-      long timelineId, int partition, int recoveryId, long index);
+      long timelineId, Placement.Partition group, int recoveryId, long index);
 
   /** Finds the highest timeline in which a cluster has run, or 0 if there is none. */
   CompletableFuture<Long> findLastTimelineId();
+
+  /** Fails if the archive has no timeline, even if this node does not know that it had one. */
+  CompletableFuture<?> checkHasTimeline();
 
   /**
    * Returns the latest result of {@link #findLastTimelineId}, or 0 before the first. It starts the

@@ -24,7 +24,8 @@ record ArchiveState(
 
   /**
    * Reads {@code archive}, which is null if there is none. The future completes on {@code loop},
-   * and never fails.
+   * and never fails. An empty archive is an error, because the node may have lost its disk, and so
+   * cannot tell a new archive from an empty mount point.
    */
   static CompletableFuture<ArchiveState> readState(
       @Nullable LogArchive archive, Placement placement, EventLoop loop) {
@@ -43,11 +44,13 @@ record ArchiveState(
                     "no response within " + TIMEOUT_SECONDS + " s")));
     var _ =
         archive
-            .findLastTimelineId()
+            .checkHasTimeline()
+            .thenCompose(_ -> archive.findLastTimelineId())
             .thenCompose(
                 timelineId ->
                     readLastEntries(
                         archive, Math.max(timelineId, placement.timelineId()), placement))
+            .thenCompose(state -> archive.checkHasTimeline().thenApply(_ -> state))
             .exceptionally(
                 failure ->
                     new ArchiveState(

@@ -103,7 +103,8 @@ final class ReplicaArchiver implements UploadSource {
         || (timelineId == 0 && confirmedLocationId != archive.getLocationId())) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    return archive.readEntry(timelineId, partition, Terms.getRecoveryId(raft.getTerm()), index);
+    return archive.readEntry(
+        timelineId, host.placement.getGroup(partition), Terms.getRecoveryId(raft.getTerm()), index);
   }
 
   /**

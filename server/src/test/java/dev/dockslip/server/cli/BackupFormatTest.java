@@ -20,6 +20,7 @@ import dev.dockslip.server.cluster.LocalClusterBuilder;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +45,12 @@ class BackupFormatTest {
       Path file = cluster.getNode(1).getConfigurationFile();
       assertThat(runCommand("backup", "verify", "--config", file).expectSuccess())
           .contains("Problems: 0");
+      // An empty state directory, here on another volume, is no data.
+      Path volume = Files.createDirectory(directory.resolve("volume"));
+      Path dataDirectory = Files.createDirectories(cluster.getNode(1).getDataDirectory());
+      Files.createSymbolicLink(dataDirectory.resolve("state"), volume);
       runCommand("restore", "--config", file).expectSuccess();
+      assertThat(volume).isNotEmptyDirectory();
       cluster.start();
       checkContents(cluster);
       checkJournals(cluster);

@@ -71,6 +71,25 @@ class ArchiveRetentionTest extends ArchiveScenario {
   }
 
   @Test
+  void journalReachesAcrossRecoveries() throws IOException {
+    for (String event : List.of("first", "second")) {
+      processAndUpload(event);
+      processLargeEvents("large", LARGE_EVENT_COUNT);
+      runFor(UPLOAD_DURATION);
+      emptyDisks(cluster.getNodes().subList(0, 2));
+      recoverCluster();
+      enableCalls();
+      producer = openProducer(ProducerSettings.anonymous());
+    }
+    processAndUpload("third");
+
+    assertThat(listEvents(readJournal())).containsExactly("first", "second", "third");
+    assertThat(readJournal().truncated()).isFalse();
+    restoreAndReopen(RestoreTarget.LATEST);
+    assertThat(listEvents(readJournal())).containsExactly("first", "second", "third");
+  }
+
+  @Test
   void expiryKeepsEveryLaterPointAndRecord() throws IOException {
     processAndUpload("expired");
     Instant expiredTime = getTrueTime();

@@ -7,11 +7,13 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -62,6 +64,15 @@ abstract class ArchiveScenario extends SimulatedScenario {
     cluster.getNodes().forEach(SimulatedNode::destroy);
     cluster = cluster.createSuccessor(nodeCount, Math.min(3, nodeCount));
     store.setAvailable(true);
+  }
+
+  /** Restarts {@code nodes} without their data, and leaves time for them to connect. */
+  void emptyDisks(List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      node.replaceStorage(NodeStorage.createEmpty(simulator));
+      node.start();
+    }
+    runFor(Duration.ofSeconds(10));
   }
 
   RestorePlan savePlan(RestoreTarget target) throws IOException {

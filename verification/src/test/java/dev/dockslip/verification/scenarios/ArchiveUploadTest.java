@@ -256,6 +256,24 @@ class ArchiveUploadTest extends ArchiveScenario {
   }
 
   @Test
+  void emptiedNodeThatCoordinatesARecoveryDoesNotTrustAnEmptyStore() {
+    startCluster();
+    runFor(Duration.ofSeconds(3));
+    SimulatedNode survivor = cluster.getNodes().getLast();
+    survivor.kill();
+    processEvent("key", "archived");
+    runFor(Duration.ofSeconds(3));
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::kill);
+    store.getObjects().clear();
+    survivor.start();
+    emptyDisks(cluster.getNodes().subList(0, 2));
+
+    assertThat(createOperator().createPlan().refusals())
+        .anyMatch(refusal -> refusal.contains("its volume may not be mounted"));
+    applyRecovery(createOperator().ignoreArchive());
+  }
+
+  @Test
   void storeThatWasRolledBackGetsTheEntriesAgain() throws IOException {
     startCluster();
     runFor(Duration.ofSeconds(3));

@@ -11,7 +11,6 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
@@ -115,11 +114,7 @@ class FirstBackupTest extends ArchiveScenario {
 
   private void loseMajorityAndRecover() {
     runFor(UPLOAD_DURATION);
-    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
-      node.replaceStorage(NodeStorage.createEmpty(simulator));
-      node.start();
-    }
-    runFor(Duration.ofSeconds(10));
+    emptyDisks(cluster.getNodes().subList(0, 2));
     recoverCluster();
     enableCalls();
     runFor(Duration.ofSeconds(15));
