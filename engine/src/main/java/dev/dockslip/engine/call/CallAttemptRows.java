@@ -126,10 +126,8 @@ final class CallAttemptRows {
   /**
    * Marks {@code call} as at-most-once and as inherited, where those apply. A call with a marker
    * stays at-most-once under an application version whose policy differs.
-   *
-   * @param isReloaded whether this leader has evicted the call, and so knows its stored attempts
    */
-  void configureCall(long sequence, StoredCall storedCall, PendingCall call, boolean isReloaded) {
+  void configureCall(long sequence, StoredCall storedCall, PendingCall call) {
     Application.ServiceBinding current =
         context.application().services().get(storedCall.request().service());
     call.requiresArchivedIntent =
@@ -140,15 +138,14 @@ final class CallAttemptRows {
       call.markAtMostOnce(new Marker(createMarkerKey(sequence)));
     }
     RetryState state = retryStates.remove(sequence);
-    boolean hasStoredAttempt = storedCall.attempts().count() > 0;
     boolean mayHaveAttempt =
         storedCall.mayHaveLostAttempt()
             || (marker == null
                 ? sequence <= lastAttemptedSequence
                     || state != null
-                    || (hasStoredAttempt && sequence <= lastInheritedSequence && !isReloaded)
+                    || (sequence <= lastInheritedSequence && storedCall.attempts().mayBeAmbiguous())
                 : !Arrays.equals(marker, encodeMarker(/* isSet= */ false)));
-    call.isUnsent = !mayHaveAttempt && !hasStoredAttempt && state == null;
+    call.isUnsent = !mayHaveAttempt && storedCall.attempts().count() == 0 && state == null;
     call.postponeUntil(
         Math.max(storedCall.attempts().retryTime(), state == null ? 0 : state.retryTime()));
     Long abandonNanos =

@@ -355,10 +355,6 @@ public final class CallQueues {
       } else if (!call.isStopped()) {
         PendingCall pendingCall =
             addToWindow(sequence, results.addMissingVersion(call), /* isReloaded= */ true);
-        // This leader has evicted the call, so the times are those of its own clock.
-        if (call.attempts().refusalWait() != null) {
-          pendingCall.restoreRefusalWait(call.attempts().refusalWait());
-        }
         window.markFailing(sequence, call.request().body().length);
         pendingCall.markResumed(/* spilledCount= */ 0);
         context.host().submitCall(pendingCall);
@@ -370,7 +366,9 @@ public final class CallQueues {
       RefusalWait wait = call.attempts().refusalWait();
       return call.deadline() > now
           && (call.attempts().retryTime() > now
-              || (wait != null && wait.nextAttemptNanos() - context.clock().getNanoTime() > 0));
+              || (wait != null
+                  && wait.firstRefusalNanos() != null
+                  && wait.nextAttemptNanos() - context.clock().getNanoTime() > 0));
     }
 
     private void resumeCall(long sequence, StoredCall call) {
@@ -513,14 +511,18 @@ public final class CallQueues {
               call.deadline(),
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
-      table.getAttemptRows().configureCall(sequence, call, newCall, isReloaded);
+      table.getAttemptRows().configureCall(sequence, call, newCall);
       newCall.setFirstFailureCallback(() -> host.post(this::evictIfNeeded));
       newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
-        queue.evictedCalls.restoreCall(
-            newCall,
-            call.attempts().count(),
-            context.services().getMaxProcessingTime(call.request().service(), call.origin()));
+        queue.evictedCalls.restoreCall(newCall, call.attempts().count());
+        RefusalWait wait = call.attempts().refusalWait();
+        // In both cases, this leader has evicted the call, so the times are those of its own clock.
+        if (wait != null && (isReloaded || sequence > lastInheritedSequence)) {
+          newCall.restoreRefusalWait(
+              wait,
+              context.services().getMaxProcessingTime(call.request().service(), call.origin()));
+        }
       } else if (sequence > lastInheritedSequence || newCall.isUnsent) {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }

@@ -1,18 +1,13 @@
 package dev.dockslip.engine.call;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-
 /**
- * What one stored queue knows of the failing calls that have left its window. Its size is constant,
- * so a call returns with the latest ambiguity of any of them, unless its row has its own. Cyclic
- * scans find their rows.
+ * What one stored queue knows of the failing calls that have left its window. Its size is constant.
+ * Cyclic scans find their rows, which have the state of each call's attempts.
  */
 final class EvictedCalls {
   private static final long NO_SCAN = 0;
 
   private long lastSequence;
-  private @Nullable Long lastAmbiguityNanos;
   private boolean hasFailedSlowly;
   private boolean needsAnotherScan;
   private long scanSequence = NO_SCAN;
@@ -22,19 +17,11 @@ final class EvictedCalls {
     lastSequence = Math.max(lastSequence, sequence);
     hasFailedSlowly = call.hasFailedSlowly();
     needsAnotherScan = true;
-    Long ambiguityNanos = call.getLastAmbiguityNanos();
-    if (ambiguityNanos != null
-        && (lastAmbiguityNanos == null || ambiguityNanos - lastAmbiguityNanos > 0)) {
-      lastAmbiguityNanos = ambiguityNanos;
-    }
   }
 
-  /** Gives {@code call} the state of its {@code attemptCount} attempts before its eviction. */
-  void restoreCall(PendingCall call, long attemptCount, Duration maxProcessingTime) {
+  /** Gives {@code call} the priority of its {@code attemptCount} attempts before its eviction. */
+  void restoreCall(PendingCall call, long attemptCount) {
     call.markReloaded(attemptCount, hasFailedSlowly);
-    if (lastAmbiguityNanos != null && !call.isAtMostOnce()) {
-      call.markInherited(lastAmbiguityNanos, maxProcessingTime);
-    }
   }
 
   /** Returns the highest sequence that this leader has evicted, or 0. */

@@ -155,26 +155,22 @@ public final class PendingCall {
     return !lastFailure.isEmpty() && !isSuspect;
   }
 
-  /** Returns null if no refusal was deferred. Requires that the attempts have stopped. */
-  public @Nullable RefusalWait getRefusalWait() {
-    Long refusalNanos = firstRefusalNanos;
-    return refusalNanos == null
-        ? null
-        : new RefusalWait(lastAmbiguityNanos, refusalNanos, nextAttemptNanos);
+  /** Requires that the attempts have stopped. */
+  public RefusalWait getRefusalWait() {
+    return new RefusalWait(lastAmbiguityNanos, firstRefusalNanos, nextAttemptNanos);
   }
 
   /** Replaces what {@link #markInherited} has assumed, because {@code wait} includes that. */
-  public void restoreRefusalWait(RefusalWait wait) {
+  public void restoreRefusalWait(RefusalWait wait, Duration maxProcessingTime) {
     lastAmbiguityNanos = wait.ambiguityNanos();
     firstRefusalNanos = wait.firstRefusalNanos();
+    if (wait.ambiguityNanos() != null) {
+      this.maxProcessingTime = maxProcessingTime;
+    }
   }
 
   public boolean hasFailedSlowly() {
     return hasFailedSlowly;
-  }
-
-  public @Nullable Long getLastAmbiguityNanos() {
-    return lastAmbiguityNanos;
   }
 
   /**

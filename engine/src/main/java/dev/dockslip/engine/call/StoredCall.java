@@ -52,7 +52,7 @@ public record StoredCall(
    * The attempts that have started, and why the last finished one had no definite result.
    *
    * @param retryTime the epoch milliseconds until which the service has asked to wait, or 0
-   * @param refusalWait set if the call was evicted while its refusal did not count yet
+   * @param refusalWait set if the call was evicted after these attempts
    */
   record Attempts(long count, String lastError, long retryTime, @Nullable RefusalWait refusalWait) {
     static final Attempts NONE = new Attempts(0, "");
@@ -68,6 +68,11 @@ public record StoredCall(
           lastError.length() > MAX_ERROR_LENGTH
               ? lastError.substring(0, MAX_ERROR_LENGTH)
               : lastError;
+    }
+
+    /** Returns whether one of these attempts may have had an unknown outcome. */
+    boolean mayBeAmbiguous() {
+      return count > 0 && (refusalWait == null || refusalWait.ambiguityNanos() != null);
     }
 
     Attempts withRefusalWait(@Nullable RefusalWait newWait) {

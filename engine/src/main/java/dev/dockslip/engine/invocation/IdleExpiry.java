@@ -56,17 +56,25 @@ public final class IdleExpiry {
     }
   }
 
+  /** Before data format 4, the name was not reserved, so a handler may have set such a timer. */
   static boolean isIdleTimer(Trigger trigger) {
-    return trigger instanceof Trigger.Timer timer && timer.name().equals(TIMER_NAME);
+    return trigger instanceof Trigger.Timer timer
+        && timer.name().equals(TIMER_NAME)
+        && timer.payload().length > 0
+        && !timer.isLegacy();
   }
 
   /** Deletes the key of a finished invocation, or restarts its timeout, within that record. */
   void updateKey(KeyRow row, Invocation invocation) {
     Timeout timeout =
         timeoutsByKeyType.isEmpty() ? null : timeoutsByKeyType.get(row.id.getKeyType());
+    Trigger.Timer armedTimer = row.data.getTimer(TIMER_NAME);
+    if (armedTimer != null && !isIdleTimer(armedTimer)) {
+      return;
+    }
     if (timeout == null || row.lastRecordIndex == 0) {
       // After a rollback, another version's timer would claim that the key has had no use since.
-      if (row.data.getTimer(TIMER_NAME) != null) {
+      if (armedTimer != null) {
         row.data.removeTimer(TIMER_NAME);
       }
       return;

@@ -60,6 +60,23 @@ class LegacyPayloadTest {
   }
 
   @Test
+  void legacyTimerWithTheNowReservedNameReachesItsHandler() {
+    for (byte[] payload : List.of(JSON, new byte[0])) {
+      Trigger timer =
+          readTrigger(
+              new ByteWriter()
+                  .writeByte(1)
+                  .writeString(IdleExpiry.TIMER_NAME)
+                  .writeVarint(1)
+                  .writeBytes(payload));
+
+      runHandler(DeclaredLoad.class, storeInvocation(createInvocation(timer)));
+    }
+
+    assertThat(weights).containsExactly(5000L, -1L);
+  }
+
+  @Test
   void newTriggerIsReadIntoTheFields() {
     data.setTimer(new Trigger.Timer("timer", 1, JSON));
     KeyData stored = new KeyData(KEY, RowReader.EMPTY, new ByteReader(data.encodeInlinePart()));

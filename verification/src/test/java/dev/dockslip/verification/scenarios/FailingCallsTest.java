@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.CallOutcomeUnknownException;
+import dev.dockslip.api.CallRefusedException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -362,6 +363,42 @@ class FailingCallsTest extends SimulatedScenario {
     runFor(Duration.ofMinutes(4));
 
     assertThat(awaitResult(client.getAdmin().listDeadLetters(1_000))).hasSize(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unknownOutcomeOfAnEvictedCallDoesNotSpreadToOthers(boolean handsOver) {
+    nodeSettings = nodeSettings.withMaxBufferBytes(1 << 20);
+    Set<String> callIds = new HashSet<>();
+    services.responder =
+        attempt ->
+            callIds.add(attempt.callId())
+                ? AttemptResult.classifyHttpResponse(
+                    attempt.request().endsWith("0") ? 503 : 429, new byte[0], 60_000)
+                : new AttemptResult.Refused(402, new byte[0]);
+    eventHandler =
+        (context, event) -> {
+          try {
+            context.call("hold", PAYMENTS, event);
+          } catch (CallRefusedException _) {
+            context.emit(LOG, "refused");
+          } catch (CallOutcomeUnknownException _) {
+            context.emit(LOG, "unknown");
+          }
+        };
+    startCluster();
+    List<String> keys = createNames("key", 400);
+    for (String key : keys) {
+      var _ = submitEvent(key, key);
+      runFor(Duration.ofMillis(100));
+    }
+    if (handsOver) {
+      findLeader().startHandover();
+    }
+
+    runFor(Duration.ofMinutes(10));
+
+    keys.forEach(key -> assertEmits(key, key.endsWith("0") ? "unknown" : "refused"));
   }
 
   @Test
