@@ -12,7 +12,7 @@ on a draining node, and planned no move for that child.
 A split is refused while its parent has a replica on a draining or dead node. A drain that starts later plans the child's move with all others.
 
 An erasure had the same gap: it did not reach a child whose copy waited for a replica. After a quarter of `erasure.deadline` the copy now starts again, and the child's running replicas delete its rows.
-The parent still keeps the last batch of a finished copy, erased keys included, until every replica of the child has it or is replaced. A recovery from that replica needs the whole batch.
+The parent likewise kept a finished copy's last batch until every replica of the child had it, and now drops it after that time. A recovery from the one replica that lacks it then needs a backup of the child.
 
 **Rejected.**
 

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.split;
 
 import dev.dockslip.protocol.message.SplitMessage;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 final class BatchSender {
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long BATCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Nodes purge deleted data this many times per erasure deadline. */
+  private static final int PURGES_PER_ERASURE_DEADLINE = 4;
+
+  /** Exceeds an election, so that a split finishes under any erasure deadline. */
+  private static final Duration MIN_PURGE_DELAY = Duration.ofSeconds(5);
 
   private final SplitHost host;
   private SplitMessage.@Nullable Batch batch;
@@ -30,6 +37,18 @@ final class BatchSender {
   /** Returns for how long the batch has been unacknowledged, or 0 if there is none. */
   long getWaitNanos() {
     return batch == null ? 0 : host.getNanoTime() - startNanos;
+  }
+
+  /**
+   * Returns whether the wait has lasted a purge interval. Copies of rows that were deleted
+   * meanwhile must then be given up, or they would outlast the erasure deadline.
+   */
+  boolean delaysPurge() {
+    Duration deadline = host.getErasureDeadline();
+    Duration wait = Duration.ofNanos(getWaitNanos());
+    return deadline != null
+        && wait.compareTo(MIN_PURGE_DELAY) > 0
+        && wait.multipliedBy(PURGES_PER_ERASURE_DEADLINE).compareTo(deadline) > 0;
   }
 
   void startBatch(SplitMessage.Batch newBatch) {

@@ -9,7 +9,6 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.storage.state.RowCache;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +32,6 @@ final class RangeExport {
    * is 48 MiB by default.
    */
   private static final long MAX_CHANGE_BYTES_PER_PAGE_ROW = 96 << 10;
-
-  /** Nodes purge deleted data this many times per erasure deadline. */
-  private static final int PURGES_PER_ERASURE_DEADLINE = 4;
 
   /** The most pages that one batch waits for, if few of their rows move. */
   private static final int MAX_SCAN_PAGE_COUNT = 32;
@@ -124,9 +120,10 @@ final class RangeExport {
     if (current == null) {
       return false;
     }
+    // A new attempt also makes the child's running replicas delete their outdated rows.
     if (current.getChangeMemoryBytes()
             > MAX_CHANGE_BYTES_PER_PAGE_ROW * host.getLimits().pageRowCount()
-        || delaysErasure(current)) {
+        || sender.delaysPurge()) {
       startAttempt();
       return false;
     }
@@ -204,18 +201,6 @@ final class RangeExport {
     int count = current.countChangedRows();
     maxChangedRowCount =
         Math.max(previousLimit - (previousCount - count) / 2.0, count - MAX_THROTTLE_ROW_COUNT);
-  }
-
-  /**
-   * Returns whether the batch that waits keeps an erasure from the child for too long. A new
-   * attempt makes the child's running replicas delete all rows.
-   */
-  private boolean delaysErasure(RangeReader current) {
-    Duration deadline = host.getErasureDeadline();
-    return current.hasErasure()
-        && deadline != null
-        && Duration.ofNanos(sender.getWaitNanos() * PURGES_PER_ERASURE_DEADLINE).compareTo(deadline)
-            > 0;
   }
 
   /** A slow call, or a child that does not answer, must not stop the other calls for long. */

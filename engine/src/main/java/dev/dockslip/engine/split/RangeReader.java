@@ -4,7 +4,6 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowChange;
-import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.ByteWriter;
@@ -39,7 +38,6 @@ final class RangeReader implements Journal.WriteListener {
 
   private final ByteWriter batch = new ByteWriter();
   private long sharedBytes;
-  private boolean hasErasure;
 
   RangeReader(RowCache rows, long firstHash, long lastHash, EngineLimits limits) {
 
@@ -56,7 +54,6 @@ final class RangeReader implements Journal.WriteListener {
         isPrefix ? RowOwners.findPrefixOwnerHash(key) : RowOwners.findOwnerHash(key, null, rows))) {
       return;
     }
-    hasErasure |= Table.ERASURE.hasRow(key);
     byte[] bundleKey = PartitionRows.findBundleKey(key);
     if (bundleKey != null && rows.get(bundleKey) != null) {
       addChange(changedKeys, bundleKey);
@@ -72,11 +69,6 @@ final class RangeReader implements Journal.WriteListener {
   /** Returns about how much heap the keys of the changed rows take. */
   long getChangeMemoryBytes() {
     return changeMemoryBytes;
-  }
-
-  /** Returns whether a key may have been erased after its rows were read. */
-  boolean hasErasure() {
-    return hasErasure;
   }
 
   boolean isScanDone() {

@@ -233,7 +233,8 @@ public final class Splits {
     if (export != null && export.child.id() == childId) {
       hasActiveChild |= progress.isActive();
       export.handleProgress(nodeId, progress);
-    } else if (activation != null && !(progress.isActive() && progress.isOnAllVoters())) {
+    } else if (activation != null
+        && !(progress.isActive() && (progress.isOnAllVoters() || activation.delaysPurge()))) {
       // A child that lacks an earlier batch sends a CutoverQuery.
       var _ = activation.handleProgress(nodeId, progress);
     } else if (activation != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Shortage;
@@ -75,11 +76,7 @@ final class PendingChildTest extends SplitScenario {
     startSlowSplit(FormatVersions.MAX);
     runFor(Duration.ofSeconds(2));
     SimulatedNode childLeader = cluster.findLeader(CHILD).orElseThrow();
-    SimulatedNode follower =
-        findFollowers().stream()
-            .filter(node -> !node.equals(childLeader))
-            .findFirst()
-            .orElseThrow();
+    SimulatedNode follower = findCommonFollower();
     follower.kill();
     eventHandler = SimulatedScenario::countAndEmit;
     processEvent(MOVED_KEY, "in the batch that waits");
@@ -94,14 +91,44 @@ final class PendingChildTest extends SplitScenario {
     assertThat(readCount(MOVED_KEY)).isZero();
   }
 
-  /** A shortage makes the node write its checkpoints, as a purge of deleted data does. */
+  @Test
+  void parentDropsItsLastBatchWithinTheErasureDeadlineWhileAReplicaIsDown() {
+    Duration deadline = Duration.ofSeconds(60);
+    nodeSettings = nodeSettings.withErasureDeadline(deadline);
+    startSlowSplit(FormatVersions.MAX);
+    // The last drain of calls has begun, so no batch but the last one follows.
+    runFor(Duration.ofSeconds(8));
+    findCommonFollower().kill();
+    waitUntil("the split has finished", () -> isCutOver(MIDDLE_HASH));
+    byte[] batchKey = Table.SPLIT_BATCH.startKey().writeInt(CHILD).toByteArray();
+    assertThat(hasStoredRow(findLeader(), 0, batchKey)).isTrue();
+
+    runFor(deadline.dividedBy(2));
+
+    assertThat(hasStoredRow(findLeader(), 0, batchKey)).isFalse();
+    assertThat(readCount(MOVED_KEY)).isEqualTo(1);
+  }
+
+  private SimulatedNode findCommonFollower() {
+    return findFollowers().stream()
+        .filter(node -> node.getLeadingTerm(CHILD) == 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private boolean hasMovedKey(SimulatedNode node) {
+    return hasStoredRow(node, CHILD, new KeyId(ITEMS.name(), MOVED_KEY).getRowKey());
+  }
+
+  /** A shortage makes the node write its checkpoints, as a purge of deleted data does. */
+  private boolean hasStoredRow(SimulatedNode node, int partition, byte[] rowKey) {
     node.setShortage(Shortage.DISK_SPACE, true);
     runFor(Duration.ofSeconds(2));
     node.setShortage(Shortage.DISK_SPACE, false);
     runFor(Duration.ofSeconds(2));
-    try (PartitionStore store = node.getStorage().copyFiles().stateStore().openPartition(CHILD)) {
-      return store.get(new KeyId(ITEMS.name(), MOVED_KEY).getRowKey()) != null;
+    try (PartitionStore store =
+        node.getStorage().copyFiles().stateStore().openPartition(partition)) {
+      return store.get(rowKey) != null;
     }
   }
 
