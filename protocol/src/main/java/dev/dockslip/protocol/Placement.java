@@ -356,6 +356,14 @@ public record Placement(
       return origin != null && origin.parentId() == parentId;
     }
 
+    /** Returns whether {@code other} has this id, parent and first hash. Histories reuse ids. */
+    public boolean isSameSplit(@Nullable Partition other) {
+      return other != null
+          && other.id == id
+          && other.firstHash == firstHash
+          && (origin == null ? other.origin == null : other.isChildOf(origin.parentId));
+    }
+
     /** Returns this partition as the owner of its hash range. */
     public Partition finishSplit() {
       return origin == null
@@ -494,6 +502,14 @@ public record Placement(
         .toList();
   }
 
+  /** Returns {@code root} and its descendants. Each parent precedes its children. */
+  public List<Partition> listSubtree(Partition root) {
+    return Stream.concat(
+            Stream.of(root),
+            listChildren(root.id()).stream().flatMap(child -> listSubtree(child).stream()))
+        .toList();
+  }
+
   /** Returns this placement, in which the children with {@code ids} own their ranges. */
   public Placement finishSplits(Collection<Integer> ids) {
     return partitions.stream().anyMatch(child -> child.isPending() && ids.contains(child.id()))
@@ -539,7 +555,8 @@ public record Placement(
     return withPartitions(partitions.stream().filter(partition -> !partition.isPending()).toList());
   }
 
-  private Placement withPartitions(List<Partition> newPartitions) {
+  /** Returns this placement with {@code newPartitions}, which are ordered by their first hashes. */
+  public Placement withPartitions(List<Partition> newPartitions) {
     return new Placement(
         clusterId,
         timelineId,

@@ -32,8 +32,7 @@ final class SplitPlanner {
     if (refusal != null) {
       throw new IllegalStateException("cannot split partition " + parent.id() + ": " + refusal);
     }
-    int childId =
-        placement.partitions().stream().mapToInt(Placement.Partition::id).max().orElseThrow() + 1;
+    int childId = chooseChildId(placement);
     int recoveryId =
         placement.listGroups().stream()
             .mapToInt(Placement.Partition::getLastRecoveryId)
@@ -54,6 +53,31 @@ final class SplitPlanner {
             .withPreferredLeader(leaderId)
             .withRecovery(recoveryId)
             .withOrigin(new Placement.Origin(parent.id(), recoveryId, /* pending= */ true)));
+  }
+
+  /**
+   * A recovery leaves out a partition whose nodes are all lost. Those may return with children that
+   * the placement lacks, so the timeline's first split skips every id that these can have.
+   */
+  private static int chooseChildId(Placement placement) {
+    List<Placement.Partition> partitions = placement.partitions();
+    int nextId = partitions.stream().mapToInt(Placement.Partition::id).max().orElseThrow() + 1;
+    int recoveryId = Placement.getRecoveryId(placement.timelineId());
+    boolean mayLackChildren =
+        recoveryId != 0
+            && partitions.stream()
+                .map(Placement.Partition::origin)
+                .noneMatch(origin -> origin != null && origin.recoveryId() == recoveryId)
+            && partitions.stream().anyMatch(partition -> hasOnlyDeadReplicas(placement, partition));
+    int skippedCount = mayLackChildren ? Placement.MAX_PARTITION_COUNT - partitions.size() : 0;
+    return Math.min(nextId + skippedCount, Placement.CONTROL_GROUP_ID - 1);
+  }
+
+  private static boolean hasOnlyDeadReplicas(Placement placement, Placement.Partition partition) {
+    return partition.replicas().stream()
+        .filter(nodeId -> !partition.joining().contains(nodeId))
+        .map(placement::findMember)
+        .allMatch(member -> member != null && member.dead());
   }
 
   /** Ends the pending state of each child whose leader has reported that. */

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.recovery;
 
+import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * all recoveries in between.
  *
  * @param firstRecoveryId that of the rows before the first of them
- * @param startTime the time of the last entry that survived the first one
+ * @param startTime the time of the last entry that survived the first one, or the start of a history that one has discarded
  * @param endTime when the partition first served after the last one
  * @param lostMessageCount the acknowledged messages that senders have reported and that it lacks
  */
@@ -41,19 +42,22 @@ public record RecoveryLoss(
    * @param previousRecoveryId with {@code previousTime}, from the header before this leader's term
    */
   public static void recordInterval(
-      Journal journal, int previousRecoveryId, long previousTime, long time) {
+      Journal journal, Placement.Partition group, int previousRecoveryId, long previousTime, long time) {
     PartitionHeader header = journal.getHeader();
     if (!header.areCallsSuspended) {
       return;
     }
     RecoveryLoss stored = loadLoss(journal);
+    // Elections advance the time of a copy whose nodes run in isolation.
+    long startTime =
+        Math.min(previousTime, GroupHistory.findDiscardedStartTime(group, previousRecoveryId));
     if (stored == null) {
-      new RecoveryLoss(header.recoveryId, previousRecoveryId, previousTime, time, 0).save(journal);
+      new RecoveryLoss(header.recoveryId, previousRecoveryId, startTime, time, 0).save(journal);
     } else if (stored.recoveryId != header.recoveryId) {
       new RecoveryLoss(
               header.recoveryId,
               stored.firstRecoveryId,
-              stored.startTime,
+              Math.min(stored.startTime, startTime),
               time,
               stored.lostMessageCount)
           .save(journal);

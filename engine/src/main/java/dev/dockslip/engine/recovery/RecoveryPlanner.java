@@ -1,5 +1,6 @@
 package dev.dockslip.engine.recovery;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.archive.ArchivedEntry;
@@ -55,6 +56,11 @@ final class RecoveryPlanner {
   private final Map<Integer, RecoveryMessage.NodeState> states;
   private final ArchiveState archive;
   private final Map<Integer, List<NodeCopy>> copiesByGroup = new HashMap<>();
+
+  /** The data that has a group's id, but belongs to another child or to a discarded history. */
+  private final Map<Integer, List<NodeCopy>> unusableCopiesByGroup = new HashMap<>();
+
+  private final KeptSplits keptSplits;
   private final Map<Integer, NodeCopy> sourcesByGroup = new TreeMap<>();
   private final List<Placement.Partition> stoppedPartitions;
   private final List<Integer> silentIds;
@@ -66,13 +72,14 @@ final class RecoveryPlanner {
    * @throws IllegalArgumentException if {@code request} is invalid
    */
   RecoveryPlanner(
-      Placement placement,
+      Placement current,
       Request.Recover request,
       Map<Integer, RecoveryMessage.NodeState> states,
       ArchiveState archive,
       RandomGenerator random) {
     this.archive = archive;
-    this.placement = placement;
+    keptSplits = new KeptSplits(current, states, request.sourceNodeId());
+    placement = keptSplits.getPlacement();
     this.request = request;
     this.states = states;
     for (int nodeId : request.lostNodeIds()) {
@@ -89,7 +96,7 @@ final class RecoveryPlanner {
                 .copies()
                 .forEach(
                     copy ->
-                        copiesByGroup
+                        (keptSplits.isUsable(nodeId, copy) ? copiesByGroup : unusableCopiesByGroup)
                             .computeIfAbsent(copy.group(), _ -> new ArrayList<>())
                             .add(new NodeCopy(nodeId, copy))));
     silentIds =
@@ -99,7 +106,7 @@ final class RecoveryPlanner {
             .toList();
     stoppedPartitions =
         placement.partitions().stream()
-            .filter(group -> findChosenCopy(group).isPresent() || !canElectLeader(group))
+            .filter(group -> keptSplits.isReplaced(group.id()) || findChosenCopy(group).isPresent() || !canElectLeader(group))
             .toList();
     for (Placement.Partition group : stoppedPartitions) {
       findChosenCopy(group)
@@ -109,7 +116,7 @@ final class RecoveryPlanner {
     }
     if (!states.isEmpty()
         && (!sourcesByGroup.isEmpty() || !canElectLeader(placement.controlGroup()))) {
-      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, chooseAnySource(placement.controlGroup()));
+      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, findAnySource(placement.controlGroup()).orElseThrow());
     }
     nextPlacement = sourcesByGroup.isEmpty() ? placement : createPlacement(random);
   }
@@ -152,6 +159,17 @@ final class RecoveryPlanner {
           "source node %d does not respond, or keeps no diverged copy"
               .formatted(request.sourceNodeId()));
     }
+    Optional.ofNullable(keptSplits.getRefusal()).ifPresent(refusals::add);
+    List<Integer> occupiedIds =
+        stoppedPartitions.stream()
+            .map(Placement.Partition::id)
+            .filter(id -> keptSplits.isReplaced(id) && !sourcesByGroup.containsKey(id))
+            .toList();
+    if (!occupiedIds.isEmpty()) {
+      refusals.add(
+          "partitions %s must start empty, but every node has their data from the running history; add a node, or empty one other than node %d"
+              .formatted(occupiedIds, request.sourceNodeId()));
+    }
     if (!request.ignoresArchive() && !stoppedPartitions.isEmpty()) {
       List<Integer> behindIds =
           stoppedPartitions.stream()
@@ -182,6 +200,7 @@ final class RecoveryPlanner {
     NodeCopy parentSource = origin == null ? null : sourcesByGroup.get(origin.parentId());
     if (origin == null
         || parentSource == null
+        || keptSplits.isSplitAgain(child.id())
         // If a founder that still belongs to the child lacks it, its parent predates the split.
         || (child.founders().contains(parentSource.nodeId())
             && child.replicas().contains(parentSource.nodeId()))
@@ -245,6 +264,10 @@ final class RecoveryPlanner {
 
   private List<NodeCopy> listCopies(Placement.Partition group) {
     return copiesByGroup.getOrDefault(group.id(), List.of());
+  }
+
+  private List<NodeCopy> listUnusableCopies(Placement.Partition group) {
+    return unusableCopiesByGroup.getOrDefault(group.id(), List.of());
   }
 
   private boolean isServing(Placement.Partition group) {
@@ -320,7 +343,7 @@ final class RecoveryPlanner {
             || parent.recoveries().stream()
                 .anyMatch(
                     recovery -> recovery.id() > origin.recoveryId() && !isRestore(recovery, group))
-        ? Optional.of(chooseAnySource(group))
+        ? findAnySource(group)
         : Optional.empty();
   }
 
@@ -330,11 +353,12 @@ final class RecoveryPlanner {
   }
 
   /** For a group that can start empty. The placement replaces the control group's state. */
-  private NodeCopy chooseAnySource(Placement.Partition group) {
+  private Optional<NodeCopy> findAnySource(Placement.Partition group) {
     RecoveryMessage.Position none = new RecoveryMessage.Position(0, 0);
     RecoveryMessage.Copy emptyCopy =
         new RecoveryMessage.Copy(group.id(), CopyStatus.NOT_VOTING, none, none, 0, true, List.of());
     return states.keySet().stream()
+        .filter(nodeId -> listUnusableCopies(group).stream().noneMatch(held -> held.nodeId() == nodeId))
         .map(
             nodeId ->
                 listCopies(group).stream()
@@ -344,8 +368,7 @@ final class RecoveryPlanner {
         .max(
             Comparator.comparing((NodeCopy held) -> held.copy().isComplete())
                 .thenComparing(held -> group.getTarget().contains(held.nodeId()))
-                .thenComparing(BY_AGE))
-        .orElseThrow();
+                .thenComparing(BY_AGE));
   }
 
   private Placement createPlacement(RandomGenerator random) {
@@ -353,7 +376,7 @@ final class RecoveryPlanner {
     for (Placement.Partition group : placement.listGroups()) {
       lastTerm = Math.max(lastTerm, Terms.getFirstTerm(group.getLastRecoveryId()));
       lastTerm =
-          listCopies(group).stream()
+          Stream.concat(listCopies(group).stream(), listUnusableCopies(group).stream())
               .mapToLong(held -> held.getLastEntry().term())
               .reduce(lastTerm, Math::max);
     }
@@ -416,7 +439,7 @@ final class RecoveryPlanner {
         source == null ? 0 : source.copy().lastChangeTime(),
         archived != null && isBehindArchive(group, source) ? archived.timeMillis() : 0,
         group.replicas().stream().filter(id -> !holderIds.contains(id)).sorted().toList(),
-        listCopies(group).stream()
+        Stream.concat(listCopies(group).stream(), listUnusableCopies(group).stream())
             .filter(
                 held ->
                     !GroupHistory.includesEntry(

@@ -42,7 +42,7 @@ record CopySummary(
     EntryId checkpoint = new EntryId(stored.index(), stored.term());
     boolean isControlGroup = group == Placement.CONTROL_GROUP_ID;
     Placement.Partition partition = host.placement.findPartitionById(group);
-    boolean isChild = partition != null && partition.origin() != null;
+    boolean isChild = partition == null || partition.origin() != null;
     boolean isComplete = checkpoint.index() >= log.getBaseIndex();
     if (isComplete
         && (checkpoint.index() > log.getLastIndex()

@@ -52,12 +52,28 @@ final class FoundingQuorum {
     }
   }
 
-  /** Returns whether two placements in use have one cluster id, but differ in their founding. */
+  /**
+   * Returns whether two placements in use have one cluster id, but differ in their founding. A
+   * restore may have any founders, and supersedes every earlier timeline.
+   */
   static boolean areFoundedSeparately(Placement own, Placement offered) {
     return own.version() > 0
         && offered.version() > 0
         && own.clusterId().equals(offered.clusterId())
-        && !haveSameFounders(own, offered);
+        && !haveSameFounders(own, offered)
+        && !isRestoredAfter(own, offered)
+        && !isRestoredAfter(offered, own);
+  }
+
+  /** Only a restore gives the control group a recovery without a source in a later timeline. */
+  private static boolean isRestoredAfter(Placement later, Placement earlier) {
+    int lastRecoveryId =
+        Math.max(
+            Placement.getRecoveryId(earlier.timelineId()),
+            earlier.controlGroup().getLastRecoveryId());
+    return later.timelineId() > earlier.timelineId()
+        && later.controlGroup().recoveries().stream()
+            .anyMatch(recovery -> recovery.sourceId() == 0 && recovery.id() > lastRecoveryId);
   }
 
   static String describeConflict(int nodeId, Placement own, Placement offered) {

@@ -1,5 +1,7 @@
 package dev.dockslip.engine.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Terms;
@@ -30,6 +32,40 @@ public final class GroupHistory {
       }
     }
     return false;
+  }
+
+  /** Returns {@code recoveryId}, and the earlier ones from which a log with that id descends. */
+  public static Set<Integer> listContinuedIds(Placement.Partition group, int recoveryId) {
+    Set<Integer> ids = new HashSet<>(Set.of(recoveryId));
+    for (Placement.Recovery recovery : group.recoveries().reversed()) {
+      if (ids.contains(recovery.id())) {
+        ids.add(Terms.getRecoveryId(recovery.lastTerm()));
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * Returns a time, in epoch milliseconds, that precedes the events of each history that {@code
+   * group} has started and discarded since {@code previousRecoveryId}, or {@link Long#MAX_VALUE}.
+   */
+  public static long findDiscardedStartTime(Placement.Partition group, int previousRecoveryId) {
+    Set<Integer> continuedIds = listContinuedIds(group, group.getLastRecoveryId());
+    long startTime = Long.MAX_VALUE;
+    for (Placement.Recovery recovery : group.recoveries()) {
+      if (recovery.id() > previousRecoveryId && !continuedIds.contains(recovery.id())) {
+        // A source from an earlier history has brought events back, whose times are unknown.
+        int sourceRecoveryId = Terms.getRecoveryId(recovery.lastTerm());
+        int startId =
+            recovery.lastIndex() > 0 && sourceRecoveryId < previousRecoveryId
+                ? sourceRecoveryId
+                : recovery.id();
+        startTime =
+            Math.min(
+                startTime, startId == 0 ? 0 : RecoveryIds.getRecoveryTime(startId).toEpochMilli());
+      }
+    }
+    return startTime;
   }
 
   /**

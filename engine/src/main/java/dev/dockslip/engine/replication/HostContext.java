@@ -166,6 +166,9 @@ final class HostContext {
     if (isSuccessor(offered)) {
       NodeIdFence.checkPlacement(nodeId, configuredPlacement, placement, offered);
       Placement previous = placement;
+      if (offered.timelineId() != previous.timelineId()) {
+        CopyLineages.saveLineages(this);
+      }
       placement = PlacementMerger.mergePlacements(previous, offered);
       metadata.putPlacement(placement);
       reportedMembers

@@ -56,9 +56,7 @@ final class LocalReplicas {
           && (!isReplica
               || (group.joining().contains(host.nodeId)
                   && host.metadata.hasRetainedCopy(group.id())))) {
-        try (PartitionStore store = stateStore.openPartition(group.id())) {
-          retainCopy(group.id(), readSummary(group.id(), store));
-        }
+        retainCopy(group.id(), readStoredSummary(group.id()));
       } else if (isReplica) {
         if (host.metadata.isDeletionPending(group.id())) {
           stateStore.deletePartition(group.id());
@@ -66,6 +64,11 @@ final class LocalReplicas {
         createReplica(group, stateStore.openPartition(group.id()));
       } else if (group.generation() > 0) {
         deleteData(group.id());
+      }
+    }
+    for (int id : CopyLineages.listLostChildIds(host)) {
+      if (host.metadata.hasRetainedCopy(id) && getLog(id).getLastIndex() > 0) {
+        retainCopy(id, readStoredSummary(id));
       }
     }
   }
@@ -192,12 +195,16 @@ final class LocalReplicas {
         && !host.metadata.getHardState(origin.parentId()).recovering();
   }
 
-  /** Closes a child that the new timeline lacks. Its data stays until another child gets its id. */
+  /** Closes a child that the new timeline lacks, and keeps its data as a diverged copy. */
   private void closeLostChild(int id) {
     openings.remove(id);
-    host.retainedCopies.remove(id);
-    if (host.replicas.containsKey(id)) {
+    PartitionReplica replica = host.replicas.get(id);
+    if (replica != null) {
+      CopySummary summary = replica.isInstallingSnapshot() ? null : replica.readSummary();
       closeReplica(id);
+      if (summary != null && summary.lastEntry().index() > 0) {
+        retainCopy(id, summary);
+      }
     }
     host.metadata.setRecovering(id, true);
   }
@@ -331,9 +338,7 @@ final class LocalReplicas {
     } else if (host.retainedCopies.containsKey(group.id())) {
       return;
     } else if (wasOpening && getLog(group.id()).getLastIndex() > 0) {
-      try (PartitionStore store = host.environment.stateStore().openPartition(group.id())) {
-        retainCopy(group.id(), readSummary(group.id(), store));
-      }
+      retainCopy(group.id(), readStoredSummary(group.id()));
       return;
     }
     LOGGER.info("Node {} deletes its replica of partition {}", host.nodeId, group.id());
@@ -365,6 +370,12 @@ final class LocalReplicas {
     }
     new RetainedJournal(host, group).clearMovedEntries();
     getStoreExecutor(group).execute(() -> host.environment.stateStore().deletePartition(group));
+  }
+
+  private CopySummary readStoredSummary(int group) {
+    try (PartitionStore store = host.environment.stateStore().openPartition(group)) {
+      return readSummary(group, store);
+    }
   }
 
   private CopySummary readSummary(int group, PartitionStore store) {

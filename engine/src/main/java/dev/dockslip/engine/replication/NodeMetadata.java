@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -16,6 +17,7 @@ final class NodeMetadata {
   private static final int FORMAT_VERSION = 1;
   private static final String IDENTITY = "replication/identity";
   private static final String PLACEMENT = "replication/placement";
+  private static final String COPY_LINEAGES = "replication/copy-lineages";
   private static final String BOOTS = "replication/boots";
   private static final String LOSS_CAUSE = "replication/loss-cause";
   private static final String EXTENDED_LEASE = "replication/extended-lease";
@@ -115,6 +117,17 @@ final class NodeMetadata {
 
   void putPlacement(Placement placement) {
     logStore.putMetadata(PLACEMENT, PlacementFormat.encodePlacement(placement));
+  }
+
+  List<RecoveryMessage.CopyLineage> getCopyLineages() {
+    ByteReader stored = read(COPY_LINEAGES);
+    return stored == null ? List.of() : PlacementFormat.readLineages(stored);
+  }
+
+  void putCopyLineages(List<RecoveryMessage.CopyLineage> lineages) {
+    if (!lineages.equals(getCopyLineages())) {
+      write(COPY_LINEAGES, writer -> PlacementFormat.writeLineages(lineages, writer));
+    }
   }
 
   /** Returns the positions at which this node's recent boots started, oldest first. */

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import java.util.ArrayList;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
 import java.util.Arrays;
@@ -32,15 +33,16 @@ final class PlacementMerger {
       return offered;
     }
     boolean isNewTimeline = offered.timelineId() != current.timelineId();
-    // The parent of a child that a new timeline lacks has continued with the child's keys.
-    Placement complete = isNewTimeline ? offered : offered.mergeSplitsOf(current);
+    Placement complete =
+        isNewTimeline ? addIntactSplits(current, offered) : offered.mergeSplitsOf(current);
     Placement chosen =
         complete
             .mapGroups(group -> chooseGroup(findSameGroup(current, group), group, isNewTimeline))
             .finishSplitsOf(complete)
             .finishSplitsOf(current)
             .withDeployment(
-                current.deployment().sequence() > offered.deployment().sequence()
+                // The sequences of two timelines count different changes.
+                !isNewTimeline && current.deployment().sequence() > offered.deployment().sequence()
                     ? current.deployment()
                     : offered.deployment());
     if (isNewTimeline && chosen.equals(offered)) {
@@ -69,6 +71,30 @@ final class PlacementMerger {
     return merged.withVersion(merged.version() + VERSION_STEP + Math.floorMod(hash, VERSION_STEP));
   }
 
+  /**
+   * Adds to a new timeline the children of each parent that it has not recovered, since that
+   * parent's log is the one with their cutovers. A recovered parent has continued with their keys.
+   */
+  private static Placement addIntactSplits(Placement current, Placement offered) {
+    List<Placement.Partition> added = new ArrayList<>();
+    for (Placement.Partition parent : offered.partitions()) {
+      Placement.Partition known = current.findPartitionById(parent.id());
+      if (known != null
+          && known.isSameSplit(parent)
+          && known.getLastRecoveryId() == parent.getLastRecoveryId()
+          && offered.listChildren(parent.id()).stream()
+              .allMatch(child -> child.isSameSplit(current.findPartitionById(child.id())))) {
+        current.listChildren(parent.id()).stream()
+            .map(current::listSubtree)
+            .filter(
+                subtree ->
+                    subtree.stream().allMatch(child -> offered.findPartitionById(child.id()) == null))
+            .forEach(added::addAll);
+      }
+    }
+    return added.isEmpty() ? offered : offered.addPartitions(added);
+  }
+
   /** Prefers the later timeline's recoveries, and then the later move. */
   private static Placement.Partition chooseGroup(
       Placement.Partition current, Placement.Partition offered, boolean isNewTimeline) {
@@ -94,6 +120,7 @@ final class PlacementMerger {
             ? placement.getGroup(group.id())
             : placement.findPartitionById(group.id());
     return known != null
+            && known.isSameSplit(group)
             && Objects.equals(known.finishSplit().origin(), group.finishSplit().origin())
         ? known
         : group;

@@ -356,7 +356,8 @@ public final class ReplicationHost {
             host.placement.version(),
             TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong()),
             host.survivorClock.getOffsetNanos(),
-            copies);
+            copies,
+            CopyLineages.listReportedLineages(host));
   }
 
   /** Lets the replicas be elected whose {@link ArchiveCheck} cannot reach the store. */

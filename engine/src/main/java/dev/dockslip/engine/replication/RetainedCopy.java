@@ -46,7 +46,7 @@ final class RetainedCopy {
       }
       case RecoveryResponse response when response.nonce() == QUERY_NONCE -> {
         RetainedCopy copy = host.retainedCopies.get(groupId);
-        if (copy != null) {
+        if (copy != null && !copy.isLostChild()) {
           copy.isSuperseded |= copy.isSupersededBy(response);
         }
       }
@@ -62,8 +62,14 @@ final class RetainedCopy {
     return isSuperseded;
   }
 
-  /** Returns whether the group runs after a recovery that may have started from an older log. */
+  /**
+   * Returns whether the group runs after a recovery that may have started from an older log, or
+   * from one that predates the split which created the group.
+   */
   boolean hasDiverged() {
+    if (isLostChild()) {
+      return true;
+    }
     Placement.Partition group =
         GroupHistory.addUnlistedRecovery(
             host.placement, host.placement.getGroup(groupId), summary.lastEntry());
@@ -93,12 +99,20 @@ final class RetainedCopy {
       return "a copy from before a move is kept, but cannot serve in this cluster, because node %d was removed; restore a backup of a member, or stop all nodes and restore all from before the removal"
           .formatted(host.nodeId);
     }
+    if (isLostChild()) {
+      return "a copy is kept, because the cluster continues without the split that created it; to discard it, empty this node's data directory; to continue from it instead, run 'dockslip recover --source-node' with a node that keeps a copy of its parent";
+    }
     if (hasDiverged()) {
       return "a copy is kept, because nodes %s were recovered without it and may lack its events; to discard it, empty this node's data directory; to continue from it instead, run 'dockslip recover --source-node %d'"
           .formatted(listOtherReplicas(), host.nodeId);
     }
     return "a copy is kept until one of nodes %s is intact; if their data is lost, run 'dockslip recover'"
         .formatted(listOtherReplicas());
+  }
+
+  private boolean isLostChild() {
+    return groupId != Placement.CONTROL_GROUP_ID
+        && host.placement.findPartitionById(groupId) == null;
   }
 
   private boolean isSupersededBy(RecoveryResponse response) {

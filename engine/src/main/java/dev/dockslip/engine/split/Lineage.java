@@ -30,11 +30,23 @@ public record Lineage(
     return ids;
   }
 
-  /** Returns whether {@code placement} has this partition and its children, as a leader needs. */
+  /**
+   * Returns whether {@code placement} has this partition and its children, as a leader needs.
+   * Another history may have given their ids to other children.
+   */
   public boolean isKnownTo(Placement placement) {
-    return placement.findPartitionById(partitionId) != null
-        && cutovers.stream()
-            .allMatch(cutover -> placement.findPartitionById(cutover.childId()) != null);
+    Placement.Partition own = placement.findPartitionById(partitionId);
+    return own != null
+        && (ancestry.ancestors().isEmpty()
+            || own.isChildOf(ancestry.ancestors().getLast().partitionId()))
+        && cutovers.stream().allMatch(cutover -> hasChild(placement, cutover));
+  }
+
+  private boolean hasChild(Placement placement, Cutover cutover) {
+    Placement.Partition child = placement.findPartitionById(cutover.childId());
+    return child != null
+        && child.isChildOf(partitionId)
+        && child.firstHash() == cutover.firstHash();
   }
 
   /**

@@ -115,6 +115,34 @@ public final class PlacementFormat {
         id, peerAddress, clientAddress, zone, state, countAndFlag % 2 == 1, replacedAddresses);
   }
 
+  /** Writes {@code lineages} for a node's metadata or a {@link RecoveryMessage.NodeState}. */
+  public static void writeLineages(List<RecoveryMessage.CopyLineage> lineages, ByteWriter writer) {
+    writer.writeList(
+        lineages,
+        (lineage, target) -> {
+          writeGroup(lineage.partition(), target);
+          target.writeList(lineage.descendants(), PlacementFormat::writeGroup);
+        });
+  }
+
+  public static List<RecoveryMessage.CopyLineage> readLineages(ByteReader reader) {
+    return reader.readList(
+        source ->
+            new RecoveryMessage.CopyLineage(
+                readGroup(source), source.readList(PlacementFormat::readGroup)));
+  }
+
+  private static void writeGroup(Placement.Partition group, ByteWriter writer) {
+    writePartition(group, writer);
+    writeOrigin(group.origin(), writer);
+    writer.writeList(group.recoveries(), PlacementFormat::writeRecovery);
+  }
+
+  private static Placement.Partition readGroup(ByteReader reader) {
+    return readRecoveries(
+        readOrigin(readPartition(reader), reader), TIMELINE_FORMAT_VERSION, reader);
+  }
+
   static void writeNodeIds(List<Integer> nodeIds, ByteWriter writer) {
     writer.writeList(nodeIds, (nodeId, target) -> target.writeVarint(nodeId));
   }

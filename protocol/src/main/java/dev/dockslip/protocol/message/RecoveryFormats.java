@@ -78,6 +78,9 @@ final class RecoveryFormats {
         .writeLong(state.wallClockMillis())
         .writeLong(state.clockOffsetNanos())
         .writeList(state.copies(), RecoveryFormats::writeCopy);
+    if (!state.lineages().isEmpty()) {
+      PlacementFormat.writeLineages(state.lineages(), writer);
+    }
   }
 
   private static RecoveryMessage.NodeState readNodeState(ByteReader reader) {
@@ -88,7 +91,8 @@ final class RecoveryFormats {
         reader.readVarint(),
         reader.readLong(),
         reader.readLong(),
-        reader.readList(RecoveryFormats::readCopy));
+        reader.readList(RecoveryFormats::readCopy),
+ reader.hasRemaining() ? PlacementFormat.readLineages(reader) : List.of());
   }
 
   private static void writeCopy(RecoveryMessage.Copy copy, ByteWriter writer) {

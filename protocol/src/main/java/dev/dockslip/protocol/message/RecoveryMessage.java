@@ -1,5 +1,6 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.Placement;
 import java.util.List;
 
 /** What the node that answers a {@link Request.Recover} exchanges with the members. */
@@ -22,6 +23,7 @@ public sealed interface RecoveryMessage extends Message {
    *
    * @param bootId random for each process
    * @param clockOffsetNanos the node's wall clock minus its monotonic clock
+   * @param lineages those of the diverged copies; none before {@link CopyLineage#FORMAT_VERSION}
    */
   record NodeState(
       long timestamp,
@@ -30,8 +32,15 @@ public sealed interface RecoveryMessage extends Message {
       long placementVersion,
       long wallClockMillis,
       long clockOffsetNanos,
-      List<Copy> copies)
+      List<Copy> copies,
+      List<CopyLineage> lineages)
       implements RecoveryMessage {}
+
+  /** The partition of a diverged copy and its splits, in the last placement that it followed. */
+  record CopyLineage(Placement.Partition partition, List<Placement.Partition> descendants) {
+    /** The first format version in which nodes send these. */
+    public static final int FORMAT_VERSION = 5;
+  }
 
   /** Reports that the operator's clock agreed with a {@link NodeState} that had this offset. */
   record ClockConfirmation(long clockOffsetNanos) implements RecoveryMessage {}
