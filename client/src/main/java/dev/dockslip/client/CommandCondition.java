@@ -3,6 +3,8 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,13 +67,38 @@ final class CommandCondition {
     statesByPartition.put(partition, state);
   }
 
-  /** Throws {@code OUTDATED_CONDITION} if the command has not read {@code partition}. */
-  byte[] getState(int partition) {
-    byte[] state = statesByPartition.get(partition);
-    if (state == null) {
-      throw createOutdatedException(partition);
+  /**
+   * Returns the state that {@code request} expects. A child that was split off after the command
+   * had read its parent has inherited the parent's keys, dead letters and subscriptions, with their
+   * versions. Throws {@code OUTDATED_CONDITION} if the command has read neither.
+   */
+  byte[] getState(Request.ToPartition request, Placement placement) {
+    if (request instanceof Request.ToKey && statesByPartition.size() == 1) {
+      // This client may know of more or fewer splits than the one that has read the state.
+      return statesByPartition.values().iterator().next();
     }
-    return state;
+    Placement.Partition partition = placement.getGroup(request.partition());
+    while (true) {
+      byte[] state = statesByPartition.get(partition.id());
+      if (state != null) {
+        // Emits stay in the parent.
+        return request instanceof Request.DiscardEmits && partition.id() != request.partition()
+            ? NO_TARGET
+            : state;
+      }
+      Placement.Origin origin = partition.origin();
+      if (origin == null) {
+        throw createOutdatedException(request.partition());
+      }
+      partition = placement.getGroup(origin.parentId());
+    }
+  }
+
+  /**
+   * Returns the state that the command has read on {@code partition}, or else {@code inherited}.
+   */
+  byte[] getReadState(int partition, byte[] inherited) {
+    return statesByPartition.getOrDefault(partition, inherited);
   }
 
   static DockslipException createOutdatedException(int partition) {

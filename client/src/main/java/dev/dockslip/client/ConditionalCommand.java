@@ -48,7 +48,7 @@ final class ConditionalCommand {
     if (condition.getMode() != CommandCondition.Mode.APPLY_ONLY) {
       return start(router, condition, factory, Request.UNKNOWN_VERSION);
     }
-    byte[] state = condition.getState(request.partition());
+    byte[] state = condition.getState(request, router.getPlacement());
     return state.length == 0
         ? CompletableFuture.completedFuture(null)
         : start(router, condition, factory, new ByteReader(state).readLong());

@@ -289,6 +289,14 @@ public final class DockslipClient implements AutoCloseable {
     return new JournalReader(router);
   }
 
+  /**
+   * Completes once a node lacks one of this client's partitions, because a restore or a recovery
+   * has undone its split. Only a new client can use that node.
+   */
+  public CompletableFuture<Void> awaitUndoneSplit() {
+    return router.awaitUndoneSplit();
+  }
+
   public Admin getAdmin() {
     return new Admin(router);
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +23,14 @@ final class PagedPurge {
   private final Router router;
   private final RequestFactory factory;
   private final AtomicLong deletedCount = new AtomicLong();
+  private final CommandCondition condition;
+  private final SplitTracker readSplits;
   private final SplitTracker splits;
 
-  private PagedPurge(Router router, List<Integer> partitions, RequestFactory factory) {
+  private PagedPurge(
+      Router router, CommandCondition condition, List<Integer> partitions, RequestFactory factory) {
+    this.condition = condition;
+    readSplits = new SplitTracker(router, partitions);
     splits = new SplitTracker(router, partitions);
     this.router = router;
     this.factory = factory;
@@ -36,32 +42,48 @@ final class PagedPurge {
    */
   static CompletableFuture<Long> start(
       Router router, CommandCondition condition, List<Integer> partitions, RequestFactory factory) {
-    PagedPurge purge = new PagedPurge(router, partitions, factory);
+    PagedPurge purge = new PagedPurge(router, condition, partitions, factory);
     return switch (condition.getMode()) {
-      case READ_ONLY -> purge.readBounds(partitions, condition).thenApply(read -> 0L);
-      case APPLY_ONLY -> purge.deletePages(partitions, condition);
+      case READ_ONLY -> purge.readBounds(partitions).thenApply(read -> 0L);
+      case APPLY_ONLY -> purge.deletePages(partitions);
       case READ_AND_APPLY ->
-          purge
-              .readBounds(partitions, condition)
-              .thenCompose(read -> purge.deletePages(partitions, condition));
+          purge.readBounds(partitions).thenCompose(read -> purge.deletePages(partitions));
     };
   }
 
-  private CompletableFuture<Void> readBounds(List<Integer> partitions, CommandCondition condition) {
+  private CompletableFuture<Void> readBounds(List<Integer> partitions) {
     return Admin.callPartitions(
         partitions,
         partition ->
             sendRequest(partition, FIRST_PAGE_TOKEN)
-                .thenAccept(page -> condition.putState(partition, page.nextPageToken())));
+                .thenCompose(
+                    page -> {
+                      condition.putState(partition, page.nextPageToken());
+                      // The bound of a parent that has cut over does not apply to its child.
+                      return concernsChildren(factory.createRequest(partition, FIRST_PAGE_TOKEN))
+                          ? readBounds(readSplits.takeNewChildren(partition))
+                          : CompletableFuture.completedFuture(null);
+                    }));
   }
 
-  private CompletableFuture<Long> deletePages(
-      List<Integer> partitions, CommandCondition condition) {
-    List<Integer> targets =
-        partitions.stream().filter(partition -> condition.getState(partition).length > 0).toList();
+  private CompletableFuture<Long> deletePages(List<Integer> partitions) {
+    Map<Integer, byte[]> tokens = new LinkedHashMap<>();
+    for (int partition : partitions) {
+      tokens.put(
+          partition,
+          condition.getState(
+              factory.createRequest(partition, FIRST_PAGE_TOKEN), router.getPlacement()));
+    }
+    tokens.values().removeIf(token -> token.length == 0);
     return Admin.callPartitions(
-            targets, partition -> deleteFrom(partition, condition.getState(partition)))
+            List.copyOf(tokens.keySet()),
+            partition -> deleteFrom(partition, requireNonNull(tokens.get(partition))))
         .thenApply(finished -> deletedCount.get());
+  }
+
+  /** Emits stay in the parent, and a request about one key follows that key. */
+  private static boolean concernsChildren(Request.Purge request) {
+    return !(request instanceof Request.DiscardEmits || request instanceof Request.ToKey);
   }
 
   /** Runs the purge from {@code pageToken} on, in {@code partition} and in its new children. */
@@ -123,17 +145,15 @@ final class PagedPurge {
   private CompletableFuture<Response.Purged> sendRequest(
       int partition, byte[] pageToken, Map<Integer, byte[]> childTokens) {
     Request.Purge request = factory.createRequest(partition, pageToken);
-    // Emits stay in the parent, and a request about one key follows that key.
-    boolean concernsChildren =
-        !(request instanceof Request.DiscardEmits || request instanceof Request.ToKey);
     return router
         .call(request, Response.Purged.class)
         .thenApply(
             page -> {
-              if (concernsChildren) {
+              if (concernsChildren(request)) {
                 splits
                     .takeNewChildren(partition)
-                    .forEach(child -> childTokens.put(child, pageToken));
+                    .forEach(
+                        child -> childTokens.put(child, condition.getReadState(child, pageToken)));
               }
               return page;
             });

@@ -67,6 +67,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   private final PlacementReports placementReports = new PlacementReports();
   private final InputReporter inputReporter;
+  private final CompletableFuture<Void> undoneSplit = new CompletableFuture<>();
   private volatile Placement placement;
   private long tickCount;
 
@@ -145,6 +146,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
 
   Set<Integer> getLinkedNodeIds() {
     return new TreeSet<>(linksByNodeId.keySet());
+  }
+
+  /** See {@link DockslipClient#awaitUndoneSplit}. Thread-safe. */
+  CompletableFuture<Void> awaitUndoneSplit() {
+    return undoneSplit.copy();
   }
 
   /** Describes the health of the link to a node, for error messages. */
@@ -247,6 +253,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
       for (Placement.Partition own : placement.partitions()) {
         Placement.Partition offered = metadata.placement().findPartitionById(own.id());
         if (offered == null || offered.firstHash() != own.firstHash()) {
+          undoneSplit.complete(null);
           return "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
               .formatted(own.id());
         }

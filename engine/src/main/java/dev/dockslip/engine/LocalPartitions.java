@@ -1,5 +1,7 @@
 package dev.dockslip.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.engine.partition.LoadSampler;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
@@ -11,6 +13,8 @@ import dev.dockslip.protocol.message.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that have a replica on this node, and the placement that assigns them. */
@@ -31,6 +35,25 @@ final class LocalPartitions {
    */
   Placement getPlacement() {
     return placement;
+  }
+
+  /**
+   * Returns a thread-safe supplier of the current placement, or of an earlier one once a timeline
+   * lacks {@code partition}. Its engine may still take a step before it is closed.
+   */
+  Supplier<Placement> createPlacementSupplier(int partition) {
+    AtomicReference<Placement> supplied = new AtomicReference<>(placement);
+    return () -> {
+      Placement latest = placement;
+      Placement previous = requireNonNull(supplied.get());
+      if (latest.timelineId() != previous.timelineId()) {
+        if (!previous.getGroup(partition).isSameSplit(latest.findPartitionById(partition))) {
+          return previous;
+        }
+        supplied.set(latest);
+      }
+      return latest;
+    };
   }
 
   /** Adopts {@code newPlacement}, and forgets the partitions that have left this node. */

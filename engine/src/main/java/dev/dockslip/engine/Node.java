@@ -314,10 +314,10 @@ public final class Node {
     return replication.listLedGroups().stream().map(partitions::createGroupStatus).toList();
   }
 
-  private NodeServices createServices() {
+  private NodeServices createServices(int partition) {
     return new NodeServices(
         nodeId,
-        partitions::getPlacement,
+        partitions.createPlacementSupplier(partition),
         settings,
         partitions.computeShare(getMaxRowBytes()),
         memoryBudgets,
@@ -349,7 +349,7 @@ public final class Node {
       if (group == Placement.CONTROL_GROUP_ID) {
         return controlPlane.createStateMachine(replica);
       }
-      Partition partition = new Partition(group, replica, createServices());
+      Partition partition = new Partition(group, replica, createServices(group));
       partitions.addPartition(group, partition);
       return partition;
     }

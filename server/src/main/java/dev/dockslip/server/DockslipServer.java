@@ -206,7 +206,7 @@ public final class DockslipServer implements AutoCloseable {
     HttpServer httpServer = httpApi.listen(addresses.http());
     closeActions.push(httpServer);
     NettyNetwork network = security.createPeerNetwork(eventLoop);
-    NodeEnvironment environment = createEnvironment(application, network, httpApi.getConnection());
+    NodeEnvironment environment = createEnvironment(application, network, httpApi::getConnection);
     Node node =
         callOnEventLoop(
             () -> {
@@ -278,7 +278,9 @@ public final class DockslipServer implements AutoCloseable {
   }
 
   private NodeEnvironment createEnvironment(
-      Application application, NettyNetwork network, CompletableFuture<DockslipClient> client)
+      Application application,
+      NettyNetwork network,
+      Supplier<CompletableFuture<DockslipClient>> client)
       throws IOException {
     WriteAheadLog log = openLog();
     RocksDbStateStore stateStore = dataDirectory.openStateStore();

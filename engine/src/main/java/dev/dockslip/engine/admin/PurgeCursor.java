@@ -22,13 +22,27 @@ record PurgeCursor(long bound, long state, byte[] position) {
     return new PurgeCursor(bound, state, RowWriter.EMPTY_VALUE);
   }
 
-  /** Returns null for the first request. */
-  static @Nullable PurgeCursor readFrom(Request.Purge request) {
+  /**
+   * Returns null for the first request.
+   *
+   * @param recoveryId that of the partition. A recovery or a restore issues bounds again
+   */
+  static @Nullable PurgeCursor readFrom(Request.Purge request, int recoveryId) {
     ByteReader reader = new ByteReader(request.pageToken());
     try {
-      return reader.hasRemaining()
-          ? new PurgeCursor(reader.readLong(), reader.readLong(), reader.readBytes())
-          : null;
+      if (!reader.hasRemaining()) {
+        return null;
+      }
+      PurgeCursor cursor =
+          new PurgeCursor(reader.readLong(), reader.readLong(), reader.readBytes());
+      // Earlier releases neither write nor read the recovery id.
+      if (reader.hasRemaining() && reader.readVarint() != recoveryId) {
+        throw new RequestException(
+            ErrorCode.CONFLICT,
+            "partition %d was restored or recovered after the deletion had started, so its data may be newer than the deletion; start a new one"
+                .formatted(request.partition()));
+      }
+      return cursor;
     } catch (MalformedDataException exception) {
       throw new RequestException(
           ErrorCode.INVALID_REQUEST, "pageToken is malformed: " + exception.getMessage());
@@ -39,7 +53,12 @@ record PurgeCursor(long bound, long state, byte[] position) {
     return new PurgeCursor(bound, state, newPosition);
   }
 
-  byte[] encode() {
-    return new ByteWriter().writeLong(bound).writeLong(state).writeBytes(position).toByteArray();
+  byte[] encode(int recoveryId) {
+    return new ByteWriter()
+        .writeLong(bound)
+        .writeLong(state)
+        .writeBytes(position)
+        .writeVarint(recoveryId)
+        .toByteArray();
   }
 }

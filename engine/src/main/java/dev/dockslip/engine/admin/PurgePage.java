@@ -113,8 +113,10 @@ public final class PurgePage {
   }
 
   /** {@code nextCursor} is null on the last page. */
-  Response.Purged toResponse(@Nullable PurgeCursor nextCursor) {
+  Response.Purged toResponse(@Nullable PurgeCursor nextCursor, int recoveryId) {
     return new Response.Purged(
-        deletedCount, nextCursor == null ? RowWriter.EMPTY_VALUE : nextCursor.encode(), isWaiting);
+        deletedCount,
+        nextCursor == null ? RowWriter.EMPTY_VALUE : nextCursor.encode(recoveryId),
+        isWaiting);
   }
 }

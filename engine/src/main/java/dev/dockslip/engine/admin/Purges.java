@@ -36,7 +36,8 @@ public final class Purges {
   }
 
   public Response.Purged purgePage(Request.Purge request) {
-    PurgeCursor cursor = PurgeCursor.readFrom(request);
+    int recoveryId = context.journal().getHeader().recoveryId;
+    PurgeCursor cursor = PurgeCursor.readFrom(request, recoveryId);
     PurgePage page = new PurgePage(context);
     return page.toResponse(
         switch (request) {
@@ -58,7 +59,8 @@ public final class Purges {
                   : deadLetters.discardLetters(
                       discard.keyType(), discard.errorText(), cursor, page);
           case Request.DiscardEmits discard -> discardEmits(discard.output(), cursor, page);
-        });
+        },
+        recoveryId);
   }
 
   /**

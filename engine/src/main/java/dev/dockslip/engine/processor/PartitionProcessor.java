@@ -137,7 +137,8 @@ public final class PartitionProcessor {
     journal.getHeader().recordRecovery(host.getRecoveryId());
     host.setCallsSuspended(journal.getHeader().areCallsSuspended);
     clock = new LeaderClock(host, journal.getHeader());
-    RecoveryLoss.recordInterval(journal, placement.getGroup(partition), previousRecoveryId, previousTime, clock.getTime());
+    RecoveryLoss.recordInterval(
+        journal, placement.getGroup(partition), previousRecoveryId, previousTime, clock.getTime());
     context = new LeaderContext(partition, placement, settings, invocations, host, journal, clock);
     keyLoader = new KeyLoader(host);
     clients = new KnownClients(context);

@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions of a recovery that continues from a node's diverged copies. Either history may have
- * splits that the other lacks. See journal/splits-of-two-histories.md.
+ * The partitions of a recovery that continues from a node's diverged copies. Either history may
+ * have splits that the other lacks. See journal/splits-of-two-histories.md.
  *
  * <ul>
  *   <li>A child of the kept history is added again, and continues from its own diverged copy.
@@ -131,7 +131,9 @@ final class KeptSplits {
     }
   }
 
-  /** Returns whether a history that the parent's copy does not continue has filled {@code child}. */
+  /**
+   * Returns whether a history that the parent's copy does not continue has filled {@code child}.
+   */
   private boolean isDiscarded(
       Placement.Partition child, int copyRecoveryId, @Nullable CopyLineage parentLineage) {
     Placement.Origin origin = requireNonNull(child.origin());
@@ -193,7 +195,8 @@ final class KeptSplits {
             .toList();
     List<Integer> removedIds =
         discardedChildren.values().stream()
-            .filter(child -> !addedIds.isEmpty() && !child.isSameSplit(keptChildren.get(child.id())))
+            .filter(
+                child -> !addedIds.isEmpty() && !child.isSameSplit(keptChildren.get(child.id())))
             .map(Placement.Partition::id)
             .toList();
     List<Placement.Partition> remaining =
@@ -205,7 +208,8 @@ final class KeptSplits {
     List<Integer> conflictingIds =
         remaining.stream()
             .map(Placement.Partition::id)
-            .filter(id -> addedIds.contains(id) || (!removedIds.isEmpty() && !chosenIds.contains(id)))
+            .filter(
+                id -> addedIds.contains(id) || (!removedIds.isEmpty() && !chosenIds.contains(id)))
             .toList();
     if (!conflictingIds.isEmpty()) {
       refusal =

@@ -1,6 +1,5 @@
 package dev.dockslip.engine.recovery;
 
-import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
@@ -8,6 +7,7 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * all recoveries in between.
  *
  * @param firstRecoveryId that of the rows before the first of them
- * @param startTime the time of the last entry that survived the first one, or the start of a history that one has discarded
+ * @param startTime the time of the last entry that survived the first one, or the start of a
+ *     history that one has discarded
  * @param endTime when the partition first served after the last one
  * @param lostMessageCount the acknowledged messages that senders have reported and that it lacks
  */
@@ -42,7 +43,11 @@ public record RecoveryLoss(
    * @param previousRecoveryId with {@code previousTime}, from the header before this leader's term
    */
   public static void recordInterval(
-      Journal journal, Placement.Partition group, int previousRecoveryId, long previousTime, long time) {
+      Journal journal,
+      Placement.Partition group,
+      int previousRecoveryId,
+      long previousTime,
+      long time) {
     PartitionHeader header = journal.getHeader();
     if (!header.areCallsSuspended) {
       return;

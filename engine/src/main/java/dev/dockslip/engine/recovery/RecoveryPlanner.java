@@ -1,6 +1,5 @@
 package dev.dockslip.engine.recovery;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.archive.ArchivedEntry;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +106,11 @@ final class RecoveryPlanner {
             .toList();
     stoppedPartitions =
         placement.partitions().stream()
-            .filter(group -> keptSplits.isReplaced(group.id()) || findChosenCopy(group).isPresent() || !canElectLeader(group))
+            .filter(
+                group ->
+                    keptSplits.isReplaced(group.id())
+                        || findChosenCopy(group).isPresent()
+                        || !canElectLeader(group))
             .toList();
     for (Placement.Partition group : stoppedPartitions) {
       findChosenCopy(group)
@@ -116,7 +120,8 @@ final class RecoveryPlanner {
     }
     if (!states.isEmpty()
         && (!sourcesByGroup.isEmpty() || !canElectLeader(placement.controlGroup()))) {
-      sourcesByGroup.put(Placement.CONTROL_GROUP_ID, findAnySource(placement.controlGroup()).orElseThrow());
+      sourcesByGroup.put(
+          Placement.CONTROL_GROUP_ID, findAnySource(placement.controlGroup()).orElseThrow());
     }
     nextPlacement = sourcesByGroup.isEmpty() ? placement : createPlacement(random);
   }
@@ -358,7 +363,8 @@ final class RecoveryPlanner {
     RecoveryMessage.Copy emptyCopy =
         new RecoveryMessage.Copy(group.id(), CopyStatus.NOT_VOTING, none, none, 0, true, List.of());
     return states.keySet().stream()
-        .filter(nodeId -> listUnusableCopies(group).stream().noneMatch(held -> held.nodeId() == nodeId))
+        .filter(
+            nodeId -> listUnusableCopies(group).stream().noneMatch(held -> held.nodeId() == nodeId))
         .map(
             nodeId ->
                 listCopies(group).stream()

@@ -1,10 +1,10 @@
 package dev.dockslip.engine.replication;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.EntryId;
 import dev.dockslip.raft.Terms;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The entries that a group has kept through its recoveries. Each recovery continues the log of one

@@ -53,6 +53,10 @@ final class HostContext {
   private final ArrayDeque<PartitionReplica> changedReplicas = new ArrayDeque<>();
   private final ArrayDeque<OutboundLink> changedLinks = new ArrayDeque<>();
   private final Map<Integer, PeerDelay> peerDelays = new HashMap<>();
+
+  /** The members of earlier timelines by id. A restored one may lack a node that has a link. */
+  private final Map<Integer, Placement.Member> formerMembers = new HashMap<>();
+
   private final Placement configuredPlacement;
   private final Consumer<Placement> placementChangeHandler;
   private final Runnable foundingHandler;
@@ -168,6 +172,7 @@ final class HostContext {
       Placement previous = placement;
       if (offered.timelineId() != previous.timelineId()) {
         CopyLineages.saveLineages(this);
+        previous.members().forEach(member -> formerMembers.put(member.id(), member));
       }
       placement = PlacementMerger.mergePlacements(previous, offered);
       metadata.putPlacement(placement);
@@ -260,7 +265,8 @@ final class HostContext {
 
   /** Returns a member's address. One in this node's configuration overrides the placement's. */
   String getPeerAddress(int peerId) {
-    return requireNonNull(placement.findMember(peerId))
+    Placement.Member member = placement.findMember(peerId);
+    return requireNonNull(member != null ? member : formerMembers.get(peerId))
         .withAddressesOf(reportedMembers.get(peerId))
         .withAddressesOf(configuredPlacement.findMember(peerId))
         .peerAddress();

@@ -127,11 +127,11 @@ final class LocalReplicas {
   void pollRetainedCopies() {
     for (int group : List.copyOf(host.retainedCopies.keySet())) {
       RetainedCopy copy = requireNonNull(host.retainedCopies.get(group));
-      if (copy.isSuperseded()) {
+      if (copy.isSuperseded() || copy.isAbandonedImport()) {
         LOGGER.info("Node {} deletes its superseded copy of partition {}", host.nodeId, group);
         host.retainedCopies.remove(group);
         deleteData(group);
-        if (host.placement.getGroup(group).replicas().contains(host.nodeId)) {
+        if (host.localGroups.stream().anyMatch(local -> local.id() == group)) {
           openNewReplica(group);
         }
       } else {

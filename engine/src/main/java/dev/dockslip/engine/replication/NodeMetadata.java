@@ -1,10 +1,10 @@
 package dev.dockslip.engine.replication;
 
-import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
+import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.raft.HardState;
 import dev.dockslip.storage.log.LogStore;
 import java.util.List;

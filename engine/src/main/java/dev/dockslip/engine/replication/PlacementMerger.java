@@ -1,8 +1,8 @@
 package dev.dockslip.engine.replication;
 
-import java.util.ArrayList;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,8 @@ final class PlacementMerger {
             .map(current::listSubtree)
             .filter(
                 subtree ->
-                    subtree.stream().allMatch(child -> offered.findPartitionById(child.id()) == null))
+                    subtree.stream()
+                        .allMatch(child -> offered.findPartitionById(child.id()) == null))
             .forEach(added::addAll);
       }
     }

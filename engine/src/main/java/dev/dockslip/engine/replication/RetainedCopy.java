@@ -1,5 +1,7 @@
 package dev.dockslip.engine.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.raft.EntryId;
@@ -74,6 +76,17 @@ final class RetainedCopy {
         GroupHistory.addUnlistedRecovery(
             host.placement, host.placement.getGroup(groupId), summary.lastEntry());
     return !GroupHistory.includesEntry(group, summary.lastChange());
+  }
+
+  /** Returns whether this is a lost child that was never active, and its parent has the keys. */
+  boolean isAbandonedImport() {
+    return isLostChild()
+        && summary.lastChangeTime() == 0
+        && host.metadata.getCopyLineages().stream()
+            .map(RecoveryMessage.CopyLineage::partition)
+            .filter(child -> child.id() == groupId)
+            .map(child -> host.replicas.get(requireNonNull(child.origin()).parentId()))
+            .anyMatch(parent -> parent != null && !parent.isRecovering());
   }
 
   /** Asks the replicas how far their logs reach. */

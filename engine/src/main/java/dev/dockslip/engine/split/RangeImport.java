@@ -162,7 +162,11 @@ final class RangeImport {
     header.inheritedLetterCount = start.letterCount();
     header.recordRecovery(Terms.getRecoveryId(host.getTerm()));
     RecoveryLoss.recordInterval(
-        journal, host.getPlacement().getGroup(host.getPartitionId()), /* previousRecoveryId= */ 0, /* previousTime= */ 0, host.getTimeMillis());
+        journal,
+        host.getPlacement().getGroup(host.getPartitionId()),
+        /* previousRecoveryId= */ 0,
+        /* previousTime= */ 0,
+        host.getTimeMillis());
     for (ByteReader reader = new ByteReader(start.changes()); reader.hasRemaining(); ) {
       writer.applyChange(RowChange.readFrom(reader));
     }

@@ -92,7 +92,7 @@ final class RecoveryFormats {
         reader.readLong(),
         reader.readLong(),
         reader.readList(RecoveryFormats::readCopy),
- reader.hasRemaining() ? PlacementFormat.readLineages(reader) : List.of());
+        reader.hasRemaining() ? PlacementFormat.readLineages(reader) : List.of());
   }
 
   private static void writeCopy(RecoveryMessage.Copy copy, ByteWriter writer) {

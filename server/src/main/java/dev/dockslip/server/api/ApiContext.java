@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the routes work with.
  *
- * @param connection completes once the node's own client has connected
+ * @param connectionSupplier returns a future that completes once the node's own client has
+ *     connected
  */
 record ApiContext(
     Supplier<@Nullable Application> applicationSupplier,
-    CompletableFuture<DockslipClient> connection) {
+    Supplier<CompletableFuture<DockslipClient>> connectionSupplier) {
   /** The parameter that limits how long a request waits for an event or an emit. */
   static final String WAIT_PARAMETER = "wait_ms";
 
@@ -36,6 +37,7 @@ record ApiContext(
   }
 
   DockslipClient getClient() {
+    CompletableFuture<DockslipClient> connection = connectionSupplier.get();
     if (connection.state() != Future.State.SUCCESS) {
       throw new Problem(ProblemType.UNAVAILABLE, "the node is starting");
     }

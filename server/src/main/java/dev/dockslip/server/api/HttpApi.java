@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * key. Connections, routes and that client share one event loop, apart from the node's.
  */
 public final class HttpApi implements AutoCloseable {
+  /** Lets this node learn of a timeline that has undone a split, before a new client asks it. */
+  private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(500);
+
   /** Long enough for a failover. */
   private static final ClientSettings CLIENT_SETTINGS =
       ClientSettings.DEFAULTS.withRequestTimeout(Duration.ofSeconds(5));
@@ -35,7 +38,7 @@ public final class HttpApi implements AutoCloseable {
   private final NettyEventLoop eventLoop = new NettyEventLoop("http");
   private final NettyNetwork network;
   private final Authorizer authorizer;
-  private final CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
+  private volatile CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
   private final List<Route> routes;
 
   /** Creates the routes. {@code isNodeReady} must not block. */
@@ -48,7 +51,7 @@ public final class HttpApi implements AutoCloseable {
       throws IOException {
     network = security.createHttpNetwork(eventLoop);
     authorizer = security.createHttpAuthorizer();
-    ApiContext context = new ApiContext(application, connection);
+    ApiContext context = new ApiContext(application, this::getConnection);
     routes =
         Stream.of(
                 new EventRoutes(context, eventLoop).createRoutes(),
@@ -70,6 +73,12 @@ public final class HttpApi implements AutoCloseable {
     return connection;
   }
 
+  private void replaceClient(DockslipClient client, String clientAddress) {
+    connection = new CompletableFuture<>();
+    client.close();
+    connect(clientAddress);
+  }
+
   public List<Route> getRoutes() {
     return routes;
   }
@@ -88,6 +97,14 @@ public final class HttpApi implements AutoCloseable {
                 (client, failure) -> {
                   if (failure == null) {
                     connection.complete(client);
+                    var _ =
+                        client
+                            .awaitUndoneSplit()
+                            .thenRun(
+                                () ->
+                                    eventLoop.schedule(
+                                        REPLACEMENT_DELAY.toNanos(),
+                                        () -> replaceClient(client, clientAddress)));
                   } else {
                     connect(clientAddress);
                   }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class JarStore implements ApplicationStore {
   private final ServerConfiguration configuration;
   private final Application configured;
   private final ThreadedServiceTransport transport;
-  private final CompletableFuture<DockslipClient> client;
+  private final Supplier<CompletableFuture<DockslipClient>> client;
   private final Executor fileExecutor;
   private final BundleDirectory bundles;
   private final BundleDirectory configuredBundles;
@@ -44,7 +45,7 @@ public final class JarStore implements ApplicationStore {
       ServerConfiguration configuration,
       Application configured,
       ThreadedServiceTransport transport,
-      CompletableFuture<DockslipClient> client,
+      Supplier<CompletableFuture<DockslipClient>> client,
       Executor fileExecutor) {
     this.configuration = configuration;
     this.configured = configured;
@@ -111,7 +112,7 @@ public final class JarStore implements ApplicationStore {
         APPLICATION_EXECUTOR,
         () ->
             new VersionComparison(
-                    new ClusterReplay(client.join(), candidate),
+                    new ClusterReplay(client.get().join(), candidate),
                     current,
                     configuration.nodeSettings().handlerTimeout())
                 .compareKeys(keyCount));

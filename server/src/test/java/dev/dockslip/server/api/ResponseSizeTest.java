@@ -95,7 +95,7 @@ class ResponseSizeTest {
               _ -> {
                 BatchRequest batch =
                     new BatchRequest(
-                        new ApiContext(() -> application, connection),
+                        new ApiContext(() -> application, () -> connection),
                         new OpenProducers(loop),
                         new ApiRequest(Map.of("producer", "batch"), EmptyHttpHeaders.INSTANCE, ""));
                 batch.addChunk(Unpooled.copiedBuffer(body, UTF_8));

@@ -18,6 +18,7 @@ import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.message.BundleMessage;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.Response.ApplicationStatus;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
 import java.time.Duration;
@@ -99,6 +100,26 @@ class LiveDeploymentTest extends SimulatedScenario {
     assertEachEventRanOnce();
     assertThat(services.getAttempts()).hasSameSizeAs(outcomes);
     assertThat(awaitSettled()).extracting(ApplicationStatus::runningVersion).containsOnly("v2");
+  }
+
+  @Test
+  void lostNodeDoesNotActivateItsDeploymentInARecoveredCluster() {
+    startWithFirstVersion();
+    List<SimulatedNode> nodes = cluster.getNodes();
+    NodeStorage copy = nodes.getLast().getStorage().copyFiles();
+    stageVersion("v2");
+    activateCandidate();
+    awaitSettled();
+    nodes.forEach(SimulatedNode::losePower);
+    nodes.getLast().replaceStorage(copy);
+    nodes.getLast().start();
+    runFor(Duration.ofSeconds(10));
+    recoverCluster(1, 2);
+
+    nodes.getFirst().start();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findNewestPlacement().deployment()).isEqualTo(Deployment.NONE);
   }
 
   @Test

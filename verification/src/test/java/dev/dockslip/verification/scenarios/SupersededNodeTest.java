@@ -42,6 +42,26 @@ class SupersededNodeTest extends ArchiveScenario {
   }
 
   @Test
+  void nodeOfAClusterWithOtherFoundersStopsNoRestoredNode() throws IOException {
+    foundingNodeCount = 4;
+    partitionCount = 4;
+    startCluster();
+    processEvent("key", "kept");
+    runFor(SETTLE_DURATION);
+    NodeStorage oldStorage = cluster.getNodes().get(2).getStorage();
+    restoreCluster(RestoreTarget.LATEST, 3);
+
+    SimulatedNode node = cluster.getNodes().getLast();
+    node.replaceStorage(oldStorage);
+    node.start();
+    runFor(SETTLE_DURATION);
+
+    assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
+    assertThat(readCount("key")).isOne();
+    assertThat(node.listWaitReasons()).anyMatch(reason -> reason.contains("a copy is kept"));
+  }
+
+  @Test
   void oldClusterStopsOnceTheRestoredOneHasStarted() throws IOException {
     eventHandler =
         (context, event) -> {

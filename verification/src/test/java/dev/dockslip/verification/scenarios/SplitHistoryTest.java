@@ -1,0 +1,217 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.client.LossReport;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node returns after a recovery that has named it as lost, and the histories' splits differ. */
+final class SplitHistoryTest extends SplitScenario {
+  private static final List<String> KEYS = createNames("key", 60);
+
+  /** Splits are given in sixteenths of the hash range. Partition 1 starts at 8. */
+  private static final long HASH_UNIT = 1L << 59;
+
+  private int replicaCount = 3;
+  private Instant discardedEventTime = Instant.EPOCH;
+
+  SplitHistoryTest() {
+    startsConsumer = false;
+    partitionCount = 2;
+    joiningNodeCount = 1;
+  }
+
+  @Override
+  ClusterConfiguration createConfiguration() {
+    return super.createConfiguration().withFoundingNodes(foundingNodeCount, replicaCount);
+  }
+
+  @Override
+  void configureNodes() {
+    cluster.getNodes().getLast().kill();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', ''",
+    "4, ''",
+    "4 6 2, ''",
+    "'', 4",
+    "'', 4 6 2",
+    "4, 4",
+    "4, 12",
+    "4, 6",
+    "4 12, 12 4",
+    "4, 4 2",
+    "4 2, 4",
+    "4, 12 14"
+  })
+  void keptCopyContinuesWithItsOwnSplits(String keptSplits, String discardedSplits) {
+    startCluster();
+    createTwoHistories(keptSplits, discardedSplits);
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(KEYS, 3);
+    assertThat(readLosses())
+        .hasSameSizeAs(client.getPlacement().partitions())
+        .allSatisfy(loss -> assertThat(loss.lostAfter()).isBefore(discardedEventTime));
+    for (int nodeId = 2; nodeId <= 4; nodeId++) {
+      clearNodes(nodeId);
+      startNodes(nodeId);
+    }
+    waitUntilReady();
+    enableCalls();
+    processAllKeys();
+    assertCounts(KEYS, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, ''", "'', 4", "4, 4", "4, 12"})
+  void discardedHistoryCanBeChosenAgain(String keptSplits, String discardedSplits) {
+    startCluster();
+    createTwoHistories(keptSplits, discardedSplits);
+    applyRecovery(createOperator().setSourceNode(1));
+    assertCounts(KEYS, 3);
+
+    applyRecovery(createOperator().setSourceNode(3));
+
+    assertCounts(KEYS, 2);
+  }
+
+  @Test
+  void childOfTheDiscardedHistoryIsSplitAgainInTheOldestFormat() {
+    startCluster(
+        () -> {
+          cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MIN));
+          stopAllNodes();
+          startNodes(1, 2, 3);
+        });
+    createTwoHistories("", "4");
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(KEYS, 3);
+  }
+
+  @Test
+  void lostIntervalCoversTheDiscardedHistoryOfACopyThatRanInIsolation() {
+    startCluster();
+    getNode(3).kill();
+    processAllKeys();
+    stopAllNodes();
+    startNodes(3);
+    recoverCluster(1, 2);
+    processAllKeys();
+    Instant eventTime = getTrueTime();
+    stopAllNodes();
+    startNodes(1, 2);
+    startNodes(3);
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(KEYS, 1);
+    assertThat(readLosses())
+        .hasSize(2)
+        .allSatisfy(loss -> assertThat(loss.lostAfter()).isBefore(eventTime));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "4", "4 2"})
+  void partitionThatWasNotRecoveredReturnsWithItsSplits(String laterSplits) {
+    foundingNodeCount = 2;
+    replicaCount = 1;
+    startCluster();
+    List<String> keys =
+        KEYS.stream().filter(key -> client.getPlacement().findPartition(key).id() == 1).toList();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    runSplits("12 14");
+    processAllKeys();
+    stopAllNodes();
+    restoreNodes(copies, 1);
+    startNodes(3);
+    connectNewClient(1);
+    enableCalls();
+    runSplits(laterSplits);
+
+    startNodes(2);
+
+    assertCounts(keys, 1);
+    waitUntilReady();
+  }
+
+  /** Node 1 keeps a history with three events per key, and nodes 2 to 4 run one with two. */
+  private void createTwoHistories(String keptSplits, String discardedSplits) {
+    processAllKeys();
+    runFor(Duration.ofSeconds(5));
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    runSplits(keptSplits);
+    processAllKeys();
+    processAllKeys();
+    runFor(Duration.ofSeconds(5));
+    stopAllNodes();
+    clearNodes(2);
+    startNodes(2);
+    restoreNodes(copies, 3);
+    startNodes(4);
+    connectNewClient(3);
+    enableCalls();
+    waitUntil("node 1 has no replica", () -> cluster.findNewestPlacement().listGroups(1).isEmpty());
+    runSplits(discardedSplits);
+    processAllKeys();
+    discardedEventTime = getTrueTime();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      getNode(1).losePower();
+      startNodes(1);
+      assertThat(describeWaits(1)).contains("--source-node 1");
+    }
+    assertCounts(KEYS, 2);
+  }
+
+  private void runSplits(String positions) {
+    for (String position :
+        positions.lines().flatMap(line -> List.of(line.split(" ", -1)).stream()).toList()) {
+      splitAt(Long.parseLong(position) * HASH_UNIT);
+      waitUntil(
+          "the split has finished",
+          () ->
+              cluster.findNewestPlacement().partitions().stream()
+                  .noneMatch(Placement.Partition::isPending));
+    }
+  }
+
+  private void processAllKeys() {
+    connectNewClient(3);
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvents(KEYS, "event");
+  }
+
+  private void connectNewClient(int preferredNodeId) {
+    int nodeId = getNode(preferredNodeId).isRunning() ? preferredNodeId : 1;
+    client =
+        connectClient(
+            new SimulatedClient(cluster, CLIENT_HOST + simulator.getNowNanos()),
+            List.of(getNode(nodeId).getClientAddress()));
+  }
+
+  private void assertCounts(List<String> keys, int expectedCount) {
+    connectNewClient(3);
+    keys.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(expectedCount));
+  }
+
+  private List<LossReport.PartitionLoss> readLosses() {
+    return awaitResult(client.getAdmin().getLossReport()).partitions();
+  }
+}
