@@ -17,9 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** A command is repeated with its condition after a split or a recovery. */
 final class RepeatedCommandTest extends SplitScenario {
-  private static final Function<Admin, CompletableFuture<?>> DISCARD_ALL =
-      admin -> admin.discardDeadLetters("", "");
-
   @BeforeEach
   void startFailingCluster() {
     startsConsumer = false;
@@ -63,12 +60,12 @@ final class RepeatedCommandTest extends SplitScenario {
   void bulkDiscardDeletesOnlyTheEarlierLettersOfAChild() {
     processEvent(KEPT_KEY, "earlier");
     processEvent(MOVED_KEY, "earlier");
-    byte[] condition = readCondition(DISCARD_ALL);
+    byte[] condition = readCondition(RepeatedCommandTest::discardAll);
     splitAt(MIDDLE_HASH);
     List<Response.FailedInvocation> earlierLetters = listLetters();
     processEvent(MOVED_KEY, "later");
 
-    runCommand(DISCARD_ALL, condition);
+    runCommand(RepeatedCommandTest::discardAll, condition);
 
     assertThat(listLetters())
         .singleElement()
@@ -82,20 +79,24 @@ final class RepeatedCommandTest extends SplitScenario {
   void bulkDiscardDeletesNoLetterFromAfterARecovery() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     processEvent(KEPT_KEY, "lost");
-    byte[] condition = readCondition(DISCARD_ALL);
-    runCommand(DISCARD_ALL, condition);
+    byte[] condition = readCondition(RepeatedCommandTest::discardAll);
+    runCommand(RepeatedCommandTest::discardAll, condition);
     stopAllNodes();
     restoreNodes(copies, 1, 2, 3);
     client = connectClient(new SimulatedClient(cluster, "later-client"));
     producer = openProducer(ProducerSettings.anonymous());
     processEvent(KEPT_KEY, "later");
 
-    assertThatThrownBy(() -> runCommand(DISCARD_ALL, condition))
+    assertThatThrownBy(() -> runCommand(RepeatedCommandTest::discardAll, condition))
         .hasMessageContaining("restored or recovered");
     assertThat(listLetters()).hasSize(1);
 
-    awaitResult(DISCARD_ALL.apply(client.getAdmin()));
+    awaitResult(discardAll(client.getAdmin()));
     assertThat(listLetters()).isEmpty();
+  }
+
+  private static CompletableFuture<Long> discardAll(Admin admin) {
+    return admin.discardDeadLetters("", "");
   }
 
   private byte[] readCondition(Function<Admin, CompletableFuture<?>> command) {
