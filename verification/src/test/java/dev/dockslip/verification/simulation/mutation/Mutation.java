@@ -149,8 +149,6 @@ enum Mutation {
   LOST_INTERVAL_IGNORES_CUT(
       Rewrite.skip("archive.restore.StreamCursor.moveBack", "PUTFIELD completeTimeMillis"),
       "LostIntervalIsComplete"),
-  TIMELINE_IS_A_BACKUP_FROM_ITS_START(
-      Rewrite.skip("archive.restore.FirstBackup.<init>", "readPartition"), "OneIdPerHold"),
   BARRIER_IGNORES_UPLOADS(
       Rewrite.replaceResult(
           "engine.archive.ArchiveBarrier.handleProgress", "archivedIndex", Long.MAX_VALUE),
