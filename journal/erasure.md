@@ -34,6 +34,8 @@ The log releases an entry only after a checkpoint and the archive have it, so an
 
 ## Splits and restores
 
+How and when a restore repeats an erasure was later [redesigned](repeated-erasures.md).
+
 A parent keeps the earlier emits of a moved key. In the first version, a child asked its ancestors to erase them. That made an erasure a channel between partitions, so
 a restore's cut had to include both ends, and the simulator found the case that we had missed within 60 runs.
 

@@ -13,12 +13,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 
@@ -36,6 +36,8 @@ final class CutErasures {
 
   private record History(Set<ItemId> itemIds, Set<ErasureRequest> requests) {}
 
+  private static final int MAX_ITEMS_PER_TASK = 256;
+
   private final RestorePlan plan;
   private final Archive archive;
   private final Executor readExecutor;
@@ -49,13 +51,25 @@ final class CutErasures {
   /** Reads the keys of {@code items}, in their order. */
   Map<ErasureLedger.Item, List<KeyId>> readKeys(
       ArchiveStream stream, List<ErasureLedger.Item> items) throws IOException {
-    Map<ErasureLedger.Item, List<KeyId>> keysByItem =
-        new TreeMap<>((first, second) -> first.name().compareTo(second.name()));
-    ReadAhead<List<KeyId>> reads =
+    ErasureLedger ledger = stream.getErasures();
+    // An object is so small that a task for each would cost more than its read from a directory.
+    int groupSize = Math.clamp(items.size() / ReadAhead.MAX_PENDING_COUNT, 1, MAX_ITEMS_PER_TASK);
+    ReadAhead<Map<ErasureLedger.Item, List<KeyId>>> groups =
         new ReadAhead<>(
-            items.size(), number -> stream.getErasures().readKeys(items.get(number)), readExecutor);
-    for (ErasureLedger.Item item : items) {
-      keysByItem.put(item, reads.readNext());
+            Math.ceilDiv(items.size(), groupSize),
+            number -> {
+              Map<ErasureLedger.Item, List<KeyId>> group = new LinkedHashMap<>();
+              for (ErasureLedger.Item item :
+                  items.subList(
+                      number * groupSize, Math.min(items.size(), (number + 1) * groupSize))) {
+                group.put(item, ledger.readKeys(item));
+              }
+              return group;
+            },
+            readExecutor);
+    Map<ErasureLedger.Item, List<KeyId>> keysByItem = new LinkedHashMap<>();
+    while (groups.hasNext()) {
+      keysByItem.putAll(groups.readNext());
     }
     return keysByItem;
   }

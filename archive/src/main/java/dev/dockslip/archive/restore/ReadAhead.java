@@ -15,7 +15,7 @@ final class ReadAhead<T> {
     T readObject(int number) throws IOException;
   }
 
-  private static final int MAX_PENDING_COUNT = 8;
+  static final int MAX_PENDING_COUNT = 8;
 
   private final int count;
   private final Reader<T> reader;
