@@ -182,6 +182,10 @@ public record Application(
      * so they miss nothing however late their consumers connect.
      */
     public Builder addOutput(Output<?> output, String... subscriptions) {
+      if (output.name().equals(Output.DEAD_LETTERS.name()) && !output.equals(Output.DEAD_LETTERS)) {
+        throw new IllegalArgumentException(
+            "output name '" + output.name() + "' is reserved for Output.DEAD_LETTERS; choose another");
+      }
       for (String subscription : subscriptions) {
         Names.checkName("subscription", subscription);
       }

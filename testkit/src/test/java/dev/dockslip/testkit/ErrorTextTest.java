@@ -1,5 +1,8 @@
 package dev.dockslip.testkit;
 
+import dev.dockslip.api.Application;
+import dev.dockslip.api.Output;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ResponseClassifier;
@@ -25,6 +28,19 @@ class ErrorTextTest {
 
     assertThat(runtime.getKeyState(Applications.KEYS, "key").error())
         .contains("timer 'check-in': delay");
+  }
+
+  @Test
+  void deadLetterOutputIsReserved() {
+    Output<String> output = Output.of("dead-letters", String.class);
+    TestRuntime runtime =
+        TestRuntime.start(() -> Applications.createApplication((context, event) -> context.emit(output, event)));
+
+    runtime.submit(Applications.KEYS, "key", "ping");
+    runtime.advanceTime(Duration.ofMinutes(1));
+
+    assertThat(runtime.getKeyState(Applications.KEYS, "key").error()).contains("only failure records emit");
+    assertThatIllegalArgumentException().isThrownBy(() -> Application.builder().addOutput(output)).withMessageContaining("is reserved");
   }
 
   @Test

@@ -345,6 +345,10 @@ public final class InvocationContext implements Context {
   @Override
   public <T> void emit(Output<T> output, T value) {
     checkDeclared("output", output.name(), application.outputs());
+    if (output.name().equals(Output.DEAD_LETTERS.name())) {
+      throw new IllegalArgumentException(
+          "only failure records emit to output '" + output.name() + "'; throw a TerminalException, or emit to another output");
+    }
     byte[] payload =
         recordedEffects.selectEmit(
             effects.emits.size(), output.codec(), value, output.codec().encode(value));
