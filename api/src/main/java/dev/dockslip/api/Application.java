@@ -184,7 +184,9 @@ public record Application(
     public Builder addOutput(Output<?> output, String... subscriptions) {
       if (output.name().equals(Output.DEAD_LETTERS.name()) && !output.equals(Output.DEAD_LETTERS)) {
         throw new IllegalArgumentException(
-            "output name '" + output.name() + "' is reserved for Output.DEAD_LETTERS; choose another");
+            "output name '"
+                + output.name()
+                + "' is reserved for Output.DEAD_LETTERS; choose another");
       }
       for (String subscription : subscriptions) {
         Names.checkName("subscription", subscription);

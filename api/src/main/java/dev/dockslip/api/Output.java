@@ -4,7 +4,10 @@ import dev.dockslip.api.codec.JsonCodec;
 
 /** A named stream of emits, or of previews. */
 public record Output<T>(String name, Codec<T> codec) {
-  /** Receives an emit for each failure record. Every application has it, and no handler can emit to it. */
+  /**
+   * Receives an emit for each failure record. Every application has it, and no handler can emit to
+   * it.
+   */
   public static final Output<DeadLetter> DEAD_LETTERS = of("dead-letters", DeadLetter.class);
 
   public Output {

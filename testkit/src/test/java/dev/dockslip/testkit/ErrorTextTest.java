@@ -1,10 +1,10 @@
 package dev.dockslip.testkit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Output;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -34,13 +34,17 @@ class ErrorTextTest {
   void deadLetterOutputIsReserved() {
     Output<String> output = Output.of("dead-letters", String.class);
     TestRuntime runtime =
-        TestRuntime.start(() -> Applications.createApplication((context, event) -> context.emit(output, event)));
+        TestRuntime.start(
+            () -> Applications.createApplication((context, event) -> context.emit(output, event)));
 
     runtime.submit(Applications.KEYS, "key", "ping");
     runtime.advanceTime(Duration.ofMinutes(1));
 
-    assertThat(runtime.getKeyState(Applications.KEYS, "key").error()).contains("only failure records emit");
-    assertThatIllegalArgumentException().isThrownBy(() -> Application.builder().addOutput(output)).withMessageContaining("is reserved");
+    assertThat(runtime.getKeyState(Applications.KEYS, "key").error())
+        .contains("only failure records emit");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Application.builder().addOutput(output))
+        .withMessageContaining("is reserved");
   }
 
   @Test

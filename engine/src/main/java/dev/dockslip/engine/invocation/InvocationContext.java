@@ -347,7 +347,9 @@ public final class InvocationContext implements Context {
     checkDeclared("output", output.name(), application.outputs());
     if (output.name().equals(Output.DEAD_LETTERS.name())) {
       throw new IllegalArgumentException(
-          "only failure records emit to output '" + output.name() + "'; throw a TerminalException, or emit to another output");
+          "only failure records emit to output '"
+              + output.name()
+              + "'; throw a TerminalException, or emit to another output");
     }
     byte[] payload =
         recordedEffects.selectEmit(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.server.http.BodyHandler;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.ndjson.EventLineParser;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchParser {
   static final int MAX_EVENT_COUNT = 100_000;
 
+  /** The approximate heap size of a line's submission, pending input and futures. */
+  private static final int OBJECT_BYTES_PER_LINE = BodyHandler.MAX_OBJECT_BYTES / MAX_EVENT_COUNT;
+
   private final Set<String> keyTypes;
   private final boolean hasProducer;
   private final List<Line> lines = new ArrayList<>();
@@ -34,6 +38,10 @@ final class BatchParser {
   /** Throws a {@link Problem} that names the first invalid line. */
   void addChunk(ByteBuf chunk) {
     runParser(() -> parser.addBytes(ByteBufUtil.getBytes(chunk)));
+  }
+
+  int estimateObjectBytes() {
+    return lines.size() * OBJECT_BYTES_PER_LINE;
   }
 
   /** Parses the last line, which needs no line break, and returns all events in position order. */

@@ -72,6 +72,11 @@ final class BatchRequest implements BodyHandler {
   }
 
   @Override
+  public int estimateObjectBytes() {
+    return parser.estimateObjectBytes();
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     batchLines = parser.finishBatch();
     stageLines(stallNanos);

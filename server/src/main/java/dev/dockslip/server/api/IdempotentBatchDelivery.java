@@ -261,7 +261,9 @@ final class IdempotentBatchDelivery {
       // Status 503 promises that nothing was applied.
       problem = new Problem(ProblemType.TIMEOUT, requireNonNull(problem.getMessage()));
     }
-    throw mayBeApplied ? problem.addMember("outcome", Outcome.Status.UNKNOWN) : problem;
+    // Without a refusal, every line has a final outcome, so a repetition would change nothing.
+    Outcome.Status outcome = firstRefusal == null ? Outcome.Status.FAILED : Outcome.Status.UNKNOWN;
+    throw mayBeApplied ? problem.addMember("outcome", outcome) : problem;
   }
 
   /** The lines of one key. */

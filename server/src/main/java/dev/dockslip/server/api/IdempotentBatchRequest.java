@@ -52,6 +52,11 @@ final class IdempotentBatchRequest implements BodyHandler {
   }
 
   @Override
+  public int estimateObjectBytes() {
+    return parser.estimateObjectBytes();
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     lines = parser.finishBatch();
     staged =

@@ -6,8 +6,16 @@ import java.util.function.LongSupplier;
 
 /** Receives the body of one request as it arrives. Its methods may throw to refuse it. */
 public interface BodyHandler {
+  /** The most that {@link #estimateObjectBytes} returns. */
+  int MAX_OBJECT_BYTES = 64 << 20;
+
   /** Takes the next part of the body. {@code chunk} is valid during the call only. */
   void addChunk(ByteBuf chunk);
+
+  /** Returns the heap that the chunks so far need until the response, apart from their bytes. */
+  default int estimateObjectBytes() {
+    return 0;
+  }
 
   /**
    * Follows the last chunk, while the request may still have to wait for earlier ones of its

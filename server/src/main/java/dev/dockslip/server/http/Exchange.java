@@ -30,6 +30,7 @@ final class Exchange {
   private static final int MAX_READ_ATTEMPT_COUNT = 3;
 
   private final RequestMemory memory;
+  private final RequestMemory objectMemory;
   private final ScheduledExecutorService loop;
   private final RequestSequencer sequencer;
 
@@ -60,6 +61,7 @@ final class Exchange {
 
   Exchange(
       RequestMemory memory,
+      RequestMemory objectMemory,
       ScheduledExecutorService loop,
       RequestSequencer sequencer,
       Predicate<Exchange> isQueued,
@@ -69,6 +71,7 @@ final class Exchange {
     this.isQueued = isQueued;
     this.sequencer = sequencer;
     this.memory = memory;
+    this.objectMemory = objectMemory;
     this.loop = loop;
     this.responseListener = responseListener;
   }
@@ -104,12 +107,13 @@ final class Exchange {
     }
     try {
       EncodedBody encoded = encodedBody;
-      acceptChunk(content.content(), encoded == null ? handler::addChunk : encoded::addChunk);
+      Consumer<ByteBuf> parser = chunk -> parseChunk(chunk, handler);
+      acceptChunk(content.content(), encoded == null ? parser : encoded::addChunk);
       if (encoded != null && content instanceof LastHttpContent) {
         // The limit applies to the decoded body too.
         encodedBody = null;
         bodyBytes = 0;
-        encoded.decodeBody(chunk -> acceptChunk(chunk, handler::addChunk));
+        encoded.decodeBody(chunk -> acceptChunk(chunk, parser));
       }
       if (content instanceof LastHttpContent) {
         handler.finishBody(() -> bodyHandler == null ? 0 : sequencer.getNanosSinceLastStart());
@@ -121,6 +125,7 @@ final class Exchange {
     }
     if (content instanceof LastHttpContent) {
       memory.finishUpload();
+      objectMemory.finishUpload();
       sequencer.addRequest(this);
     }
   }
@@ -130,6 +135,15 @@ final class Exchange {
     checkBodySize(bodyBytes);
     memory.reserveBytes(chunk.readableBytes());
     receiver.accept(chunk);
+  }
+
+  private void parseChunk(ByteBuf chunk, BodyHandler handler) {
+    int previousBytes = handler.estimateObjectBytes();
+    handler.addChunk(chunk);
+    int addedBytes = handler.estimateObjectBytes() - previousBytes;
+    if (addedBytes > 0) {
+      objectMemory.reserveBytes(addedBytes);
+    }
   }
 
   /** Runs the complete request. Called by the sequencer. */
@@ -208,6 +222,7 @@ final class Exchange {
   /** To be called once the response is passed to the channel or dropped. */
   void releaseMemory() {
     memory.releaseBytes();
+    objectMemory.releaseBytes();
   }
 
   /** Returns false once the request's token has lost the route's role. */

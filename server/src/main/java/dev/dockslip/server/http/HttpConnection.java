@@ -46,6 +46,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final RouteTable routes;
   private final BufferBudget budget;
   private final BufferBudget.Transfer upload;
+  private final BufferBudget objectBudget;
+  private final BufferBudget.Transfer objectUpload;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
   private final RequestSequencer sequencer;
 
@@ -63,11 +65,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private @Nullable Runnable stopEventStream;
 
-  HttpConnection(Channel channel, RouteTable routes, BufferBudget budget) {
+  HttpConnection(
+      Channel channel, RouteTable routes, BufferBudget budget, BufferBudget objectBudget) {
     this.channel = channel;
     this.routes = routes;
     this.budget = budget;
     upload = budget.openTransfer(channel);
+    this.objectBudget = objectBudget;
+    objectUpload = objectBudget.openTransfer(channel);
     sequencer = new RequestSequencer(channel::isWritable);
   }
 
@@ -80,6 +85,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       incoming =
           new Exchange(
               new RequestMemory(budget, upload),
+              new RequestMemory(objectBudget, objectUpload),
               channel.eventLoop(),
               sequencer,
               exchange -> !exchange.equals(exchanges.peek()),

@@ -22,6 +22,8 @@ public final class HttpServer implements AutoCloseable {
   private static final int HEAP_BYTES_PER_HEAD_BYTE = 64;
 
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+  private static final int HEAP_BYTES_PER_OBJECT_BYTE = 6;
+
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
@@ -35,6 +37,14 @@ public final class HttpServer implements AutoCloseable {
   private final BufferBudget headBudget =
       new BufferBudget(
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HEAD_BYTE, System::nanoTime);
+
+  /** Separate, because the objects of one batch of small lines can exceed {@link #budget}. */
+  private final BufferBudget objectBudget =
+      new BufferBudget(
+          Math.max(
+              BodyHandler.MAX_OBJECT_BYTES,
+              Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT_BYTE),
+          System::nanoTime);
 
   private final NettyNetwork.Acceptor listener;
 
@@ -68,6 +78,6 @@ public final class HttpServer implements AutoCloseable {
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(MAX_CHUNK_BYTES),
                 headBudget.openTransfer(channel)),
-            new HttpConnection(channel, routes, budget));
+            new HttpConnection(channel, routes, budget, objectBudget));
   }
 }

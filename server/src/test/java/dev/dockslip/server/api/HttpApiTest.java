@@ -577,7 +577,7 @@ class HttpApiTest {
                 createIdempotentLine("a", "keyed", "other"),
                 createIdempotentLine("b", "keyed", "second"));
 
-    conflict.expectProblem(422, "idempotency-key-reused", "unknown");
+    conflict.expectProblem(422, "idempotency-key-reused", "failed");
     assertThat(conflict.getJson().get("conflicting_lines").toString()).isEqualTo("[2]");
     assertThat(cluster.readHistory("keyed")).containsExactly("first", "second");
   }

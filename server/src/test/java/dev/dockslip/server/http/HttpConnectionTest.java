@@ -31,6 +31,8 @@ class HttpConnectionTest {
   private final List<Consumer<Object>> eventSinks = new ArrayList<>();
   private final AtomicLong nanoTime = new AtomicLong();
   private final BufferBudget budget = new BufferBudget(128 << 20, nanoTime::get);
+  private final BufferBudget objectBudget =
+      new BufferBudget(BodyHandler.MAX_OBJECT_BYTES, nanoTime::get);
   private final RouteTable routes =
       new RouteTable(
           List.of(
@@ -334,7 +336,7 @@ class HttpConnectionTest {
     BufferBudget smallBudget = new BufferBudget(1 << 20, nanoTime::get);
     EmbeddedChannel target =
         new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
-    target.pipeline().addLast(new HttpConnection(target, routes, smallBudget));
+    target.pipeline().addLast(new HttpConnection(target, routes, smallBudget, objectBudget));
     sendText(target, createHead("POST /deferred", "") + createHead("GET /x", "").repeat(3000));
 
     pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
@@ -405,10 +407,38 @@ class HttpConnectionTest {
     return () -> eventSinks.remove(sink);
   }
 
+  @Test
+  void objectsOfParsedBodiesAreBoundedUntilTheirResponse() {
+    String request =
+        createHead("POST /deferred", "Content-Type: application/json\r\nContent-Length: 3\r\n")
+            + "###";
+    assertThat(sendText(channel, request)).isEmpty();
+
+    assertThat(sendText(openChannel(), request)).startsWith("HTTP/1.1 429");
+    pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
+    channel.runPendingTasks();
+
+    assertThat(sendText(openChannel(), request)).isEmpty();
+    assertThat(pendingResponses).hasSize(2);
+  }
+
+  @Test
+  void stalledUploadGivesUpItsObjects() {
+    String head =
+        createHead("POST /deferred", "Content-Type: application/json\r\nContent-Length: 4\r\n");
+    assertThat(sendText(channel, head + "###")).isEmpty();
+    nanoTime.addAndGet(BufferBudget.STALL_TIMEOUT.toNanos());
+
+    assertThat(sendText(openChannel(), head + "####")).isEmpty();
+
+    assertThat(pendingResponses).hasSize(1);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
   private EmbeddedChannel openChannel() {
     EmbeddedChannel opened =
         new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
-    opened.pipeline().addLast(new HttpConnection(opened, routes, budget));
+    opened.pipeline().addLast(new HttpConnection(opened, routes, budget, objectBudget));
     return opened;
   }
 
@@ -428,8 +458,20 @@ class HttpConnectionTest {
   }
 
   private final class DeferredHandler implements BodyHandler {
+    private int objectBytes;
+
+    /** Each {@code #} stands for lines that fill a quarter of the budget for objects. */
     @Override
-    public void addChunk(ByteBuf chunk) {}
+    public void addChunk(ByteBuf chunk) {
+      objectBytes +=
+          (int) chunk.toString(UTF_8).chars().filter(next -> next == '#').count()
+              * (MAX_OBJECT_BYTES / 4);
+    }
+
+    @Override
+    public int estimateObjectBytes() {
+      return objectBytes;
+    }
 
     @Override
     public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
