@@ -1,10 +1,13 @@
 package dev.dockslip.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -34,7 +37,22 @@ import org.jspecify.annotations.Nullable;
  * only the connection on which the digests were read, which a restore closes.
  */
 final class CommittedDigests implements AutoCloseable {
-  private static final Pattern METADATA_PATTERN = Pattern.compile("(\\d+)/(-?\\d+)");
+  private static final Pattern METADATA_PATTERN = Pattern.compile("(\\d+)/(-?\\d+)(?:/(-?\\d+))?");
+
+  /** Far below any practical {@code connections.max.idle.ms}. */
+  private static final long KEEP_ALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * What is committed for one topic partition.
+   *
+   * @param startOffset see {@link SourceToken#startOffset}. It outlasts a restore of Dockslip here
+   */
+  record Progress(LogDigest digest, long startOffset) {
+    String formatMetadata() {
+      String metadata = digest.startOffset() + "/" + digest.hash();
+      return startOffset == digest.startOffset() ? metadata : metadata + "/" + startOffset;
+    }
+  }
 
   private final BrokerClient client;
   private final Admin admin;
@@ -44,10 +62,16 @@ final class CommittedDigests implements AutoCloseable {
   /** The broker that takes commits, or null if the digests must be read again first. */
   private @Nullable Node coordinator;
 
-  /** Compares the log with the digests, whose keys are partition numbers. */
+  private long requestTimeNanos;
+
+  /**
+   * Compares the log with the digests, whose keys are partition numbers. It calls {@code keepAlive}
+   * after each poll, since a broker closes an idle connection.
+   */
   @FunctionalInterface
   interface Verifier {
-    void verifyLog(Map<Integer, LogDigest> committedDigests) throws InterruptedException;
+    void verifyLog(Map<Integer, Progress> committed, Runnable keepAlive)
+        throws InterruptedException;
   }
 
   CommittedDigests(BrokerClient client, Admin admin, String groupId, String topic) {
@@ -60,10 +84,15 @@ final class CommittedDigests implements AutoCloseable {
   /** Reads the digests, and allows commits once {@code verifier} has accepted them. */
   void connect(Verifier verifier) throws InterruptedException {
     coordinator = null;
-    Node broker = findCoordinator();
-    client.connect(broker);
-    verifier.verifyLog(readDigests(broker));
+    Node broker = connectToCoordinator();
+    verifier.verifyLog(readDigests(broker), () -> keepAlive(broker));
     coordinator = broker;
+  }
+
+  /** Reads what is committed, by partition number. Refuses commits until {@link #connect}. */
+  Map<Integer, Progress> readProgress() throws InterruptedException {
+    coordinator = null;
+    return readDigests(connectToCoordinator());
   }
 
   /** Refuses commits until the next {@link #connect}. */
@@ -72,7 +101,7 @@ final class CommittedDigests implements AutoCloseable {
   }
 
   /** Returns true only if Kafka cannot have been restored since {@link #connect}. */
-  boolean tryCommit(Map<Integer, LogDigest> digests) {
+  boolean tryCommit(Map<Integer, Progress> digests) {
     try {
       commit(digests);
       return true;
@@ -82,19 +111,19 @@ final class CommittedDigests implements AutoCloseable {
   }
 
   /** Throws a retriable exception if {@link #connect} must be repeated. */
-  void commit(Map<Integer, LogDigest> digests) {
+  void commit(Map<Integer, Progress> digests) {
     Node broker = coordinator;
     if (broker == null) {
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception("group " + groupId + " was not read");
     }
     List<OffsetCommitRequestPartition> partitions = new ArrayList<>();
     digests.forEach(
-        (partition, digest) ->
+        (partition, progress) ->
             partitions.add(
                 new OffsetCommitRequestPartition()
                     .setPartitionIndex(partition)
-                    .setCommittedOffset(digest.endOffset())
-                    .setCommittedMetadata(digest.startOffset() + "/" + digest.hash())));
+                    .setCommittedOffset(progress.digest().endOffset())
+                    .setCommittedMetadata(progress.formatMetadata())));
     var request =
         new OffsetCommitRequestData()
             .setGroupId(groupId)
@@ -105,13 +134,25 @@ final class CommittedDigests implements AutoCloseable {
     coordinator = broker;
   }
 
-  private Node findCoordinator() throws InterruptedException {
+  private void keepAlive(Node broker) {
+    if (System.nanoTime() - requestTimeNanos >= KEEP_ALIVE_INTERVAL_NANOS) {
+      findCoordinator(broker);
+    }
+  }
+
+  private Node connectToCoordinator() throws InterruptedException {
     List<Node> brokers = List.copyOf(KafkaRequests.awaitResult(admin.describeCluster().nodes()));
     if (brokers.isEmpty()) {
       throw Errors.COORDINATOR_NOT_AVAILABLE.exception("no broker is registered");
     }
     Node broker = brokers.get(ThreadLocalRandom.current().nextInt(brokers.size()));
     client.connect(broker);
+    Node found = findCoordinator(broker);
+    client.connect(found);
+    return found;
+  }
+
+  private Node findCoordinator(Node broker) {
     var request = new FindCoordinatorRequestData().setKey(groupId);
     var response =
         (FindCoordinatorResponse) sendRequest(broker, new FindCoordinatorRequest.Builder(request));
@@ -119,24 +160,25 @@ final class CommittedDigests implements AutoCloseable {
     return new Node(found.nodeId(), found.host(), found.port());
   }
 
-  private Map<Integer, LogDigest> readDigests(Node broker) {
+  private Map<Integer, Progress> readDigests(Node broker) {
     var group = new OffsetFetchRequestGroup().setGroupId(groupId).setTopics(null);
     var request = new OffsetFetchRequestData().setGroups(List.of(group));
     var response =
         (OffsetFetchResponse)
             sendRequest(broker, OffsetFetchRequest.Builder.forTopicNames(request, false));
-    Map<Integer, LogDigest> digests = new HashMap<>();
+    Map<Integer, Progress> digests = new HashMap<>();
     for (var committedTopic : response.group(groupId).topics()) {
       for (var partition : committedTopic.partitions()) {
         // An offset that one of Kafka's tools has set has no digest.
         Matcher matcher = METADATA_PATTERN.matcher(String.valueOf(partition.metadata()));
         if (committedTopic.name().equals(topic) && matcher.matches()) {
-          digests.put(
-              partition.partitionIndex(),
+          var digest =
               new LogDigest(
                   Long.parseLong(matcher.group(1)),
                   partition.committedOffset(),
-                  Long.parseLong(matcher.group(2))));
+                  Long.parseLong(matcher.group(2)));
+          long startOffset = Long.parseLong(requireNonNullElse(matcher.group(3), matcher.group(1)));
+          digests.put(partition.partitionIndex(), new Progress(digest, startOffset));
         }
       }
     }
@@ -145,6 +187,7 @@ final class CommittedDigests implements AutoCloseable {
 
   private AbstractResponse sendRequest(Node broker, AbstractRequest.Builder<?> request) {
     AbstractResponse response = client.sendRequest(broker, request);
+    requestTimeNanos = System.nanoTime();
     for (Errors error : response.errorCounts().keySet()) {
       if (error == Errors.GROUP_AUTHORIZATION_FAILED) {
         throw new IllegalStateException(

@@ -3,9 +3,11 @@ package dev.dockslip.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -21,8 +23,10 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One sink's records in partition 0 of a compacted topic: its checkpoint, and the announcement of
- * the instance that started last.
+ * One sink's records in partition 0 of a compacted topic: its checkpoint, the announcement of the
+ * instance that started last, and its <em>reset record</em>. That one replaces a checkpoint that an
+ * operator has deleted. It has the partition count and, after a stop at lost emits, the positions
+ * up to which the topic agrees with the cluster.
  */
 final class CursorTopic {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -33,6 +37,7 @@ final class CursorTopic {
   private static final String BARRIER_KEY = "dockslip-barrier";
 
   private static final String ANNOUNCEMENT_KEY_PREFIX = "dockslip-instance/";
+  private static final String RESET_KEY_PREFIX = "dockslip-reset/";
 
   /**
    * Bounds the search for an announcement by an instance that has committed. A successor repeats it
@@ -46,6 +51,8 @@ final class CursorTopic {
   private final TopicPartition partition;
   private final byte[] key;
   private final byte[] announcementKey;
+  private final byte[] resetKey;
+  private final String sinkTopic;
   private final byte[] instanceId = UUID.randomUUID().toString().getBytes(UTF_8);
   private final KafkaClients clients;
 
@@ -54,8 +61,10 @@ final class CursorTopic {
 
   private boolean hasCommitted;
 
-  CursorTopic(String topic, String key, KafkaClients clients) {
-    partition = new TopicPartition(topic, 0);
+  CursorTopic(SinkSettings settings, String key, KafkaClients clients) {
+    partition = new TopicPartition(settings.cursorTopic(), 0);
+    sinkTopic = settings.topic();
+    resetKey = (RESET_KEY_PREFIX + key).getBytes(UTF_8);
     this.key = key.getBytes(UTF_8);
     announcementKey = (ANNOUNCEMENT_KEY_PREFIX + key).getBytes(UTF_8);
     this.clients = clients;
@@ -95,6 +104,15 @@ final class CursorTopic {
     return new ProducerRecord<>(partition.topic(), partition.partition(), key, checkpoint.encode());
   }
 
+  ProducerRecord<byte[], byte[]> createResetRecord(
+      SinkCheckpoint checkpoint, SortedMap<Integer, Position> positions) {
+    return new ProducerRecord<>(
+        partition.topic(),
+        partition.partition(),
+        resetKey,
+        checkpoint.toResetRecord(positions).encode());
+  }
+
   /**
    * Returns the latest committed checkpoint. A broker that is cut off from Kafka's controller still
    * answers reads as a leader, from an old log, but it cannot acknowledge a write. So the end of
@@ -117,23 +135,42 @@ final class CursorTopic {
   /** Returns a committed checkpoint, possibly an earlier one, without waiting for transactions. */
   Contents readStableContents() {
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      return readContents(
-          consumer, requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)));
+      return readContents(consumer, readEndOffset(consumer));
     }
+  }
+
+  /** Like {@link #readStableContents}, without the search for an announcement or a reset record. */
+  SinkCheckpoint readStableCheckpoint() {
+    try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
+      consumer.assign(List.of(partition));
+      return readCheckpoint(consumer, key, readFirstOffset(consumer), readEndOffset(consumer));
+    }
+  }
+
+  private long readFirstOffset(KafkaConsumer<byte[], byte[]> consumer) {
+    return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  }
+
+  private long readEndOffset(KafkaConsumer<byte[], byte[]> consumer) {
+    return requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
   }
 
   private Contents readContents(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
     consumer.assign(List.of(partition));
-    long firstOffset = requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+    long firstOffset = readFirstOffset(consumer);
     long windowStart =
         Math.max(
             Math.max(firstOffset, announcementOffset + 1),
             hasCommitted ? endOffset - ANNOUNCEMENT_WINDOW_OFFSET_COUNT : 0);
     ConsumerRecord<byte[], byte[]> announcement =
         findLastRecord(consumer, announcementKey, windowStart, endOffset);
+    SinkCheckpoint checkpoint = readCheckpoint(consumer, key, firstOffset, endOffset);
+    if (checkpoint.equals(SinkCheckpoint.ABSENT)) {
+      SinkCheckpoint reset = readCheckpoint(consumer, resetKey, firstOffset, endOffset);
+      checkpoint = sinkTopic.equals(reset.topic()) ? reset : checkpoint;
+    }
     return new Contents(
-        readCheckpoint(consumer, firstOffset, endOffset),
-        announcement != null && !Arrays.equals(announcement.value(), instanceId));
+        checkpoint, announcement != null && !Arrays.equals(announcement.value(), instanceId));
   }
 
   /**
@@ -141,11 +178,12 @@ final class CursorTopic {
    * the log, and an active sink's record is near its end.
    */
   private SinkCheckpoint readCheckpoint(
-      KafkaConsumer<byte[], byte[]> consumer, long firstOffset, long endOffset) {
+      KafkaConsumer<byte[], byte[]> consumer, byte[] recordKey, long firstOffset, long endOffset) {
     long windowEnd = endOffset;
     for (long size = FIRST_WINDOW_OFFSET_COUNT; windowEnd > firstOffset; size *= 2) {
       long windowStart = Math.max(firstOffset, windowEnd - size);
-      ConsumerRecord<byte[], byte[]> record = findLastRecord(consumer, key, windowStart, windowEnd);
+      ConsumerRecord<byte[], byte[]> record =
+          findLastRecord(consumer, recordKey, windowStart, windowEnd);
       if (record != null) {
         return record.value() == null
             ? SinkCheckpoint.ABSENT

@@ -4,6 +4,7 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.Output;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -95,6 +97,22 @@ final class KafkaSink implements Connector {
     }
   }
 
+  /** Prepares the deletion of the cursor so that it resets only what conflicts, and throws. */
+  private void stopAtConflict(Throwable conflict) throws InterruptedException {
+    SortedMap<Integer, Position> sharedPositions =
+        new SharedPositions(settings, client, stopRequest).findAll(storedPositions);
+    writer.writeResetPositions(sharedPositions);
+    List<Integer> partitions =
+        storedPositions.entrySet().stream()
+            .filter(stored -> !stored.getValue().equals(sharedPositions.get(stored.getKey())))
+            .map(Map.Entry::getKey)
+            .toList();
+    throw new IllegalStateException(
+        "%s. To reset the sink's positions of partitions %s, and keep the others, stop it, and %s"
+            .formatted(conflict.getMessage(), partitions, writer.describeCursorDeletion()),
+        conflict);
+  }
+
   /** One period as a member of the subscription. */
   private final class Membership {
     /** Holds at most one batch per partition. */
@@ -134,6 +152,10 @@ final class KafkaSink implements Connector {
       if (termination.isCompletedExceptionally()) {
         // A successor's acknowledgements delete the emits that follow this instance's cursors.
         writer.checkNotSuperseded();
+        if (ClusterRequests.hasReason(
+            termination.exceptionNow(), DockslipException.Reason.CONFLICT)) {
+          stopAtConflict(termination.exceptionNow());
+        }
       }
       termination.join();
     }

@@ -6,6 +6,7 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.kafka.CommittedDigests.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -223,32 +226,68 @@ final class KafkaSource implements Connector {
 
   /** Chooses and stores the offsets and leader epochs with which this instance starts. */
   private void restorePositions(boolean isFirstRun) throws InterruptedException {
-    boolean startsAtEnd = isFirstRun && settings.start() == SourceSettings.Start.LATEST;
-    if (isFirstRun || skipsDeletedRecords) {
-      Set<TopicPartition> assignment = consumer.assignment();
-      KafkaRequests.retryRequest(
-              "list the offsets of topic " + settings.topic(),
-              stopRequest,
-              () ->
-                  startsAtEnd
-                      ? consumer.endOffsets(assignment)
-                      : consumer.beginningOffsets(assignment))
+    if (isFirstRun) {
+      selectStartOffsets();
+    }
+    if (skipsDeletedRecords) {
+      listOffsets(/* atEnd= */ false)
           .forEach(
-              (topicPartition, offset) -> {
-                SourcePartition partition = partitions.get(topicPartition.partition());
-                if (isFirstRun) {
-                  partition.startAt(offset);
-                } else {
-                  partition.skipDeletedRecords(offset);
-                }
-              });
+              (topicPartition, offset) ->
+                  partitions.get(topicPartition.partition()).skipDeletedRecords(offset));
     }
     // An interrupted first run may have stored an epoch that ends before this run's start offset.
-    adoptLeaderEpochs(/* mayHaveStaleEpoch= */ startsAtEnd);
+    adoptLeaderEpochs(
+        /* mayHaveStaleEpoch= */ isFirstRun && settings.start() == SourceSettings.Start.LATEST);
     commitDigests();
     storePositions(partitions.subList(1, partitions.size())).join();
     partitions.getFirst().storePosition().join();
     hasStoredTokens = true;
+  }
+
+  /**
+   * A restore or a recovery can lose every trace of the first run. The consumer group still has its
+   * start, and a later one would skip records whose effects are lost.
+   */
+  private void selectStartOffsets() throws InterruptedException {
+    boolean startsAtEnd = settings.start() == SourceSettings.Start.LATEST;
+    Map<Integer, Progress> committed =
+        KafkaRequests.retryRequest(
+            "read the committed offsets of topic " + settings.topic(),
+            stopRequest,
+            committedDigests::readProgress);
+    if (!committed.isEmpty()) {
+      LOGGER.warn(
+          "Source {} has run before, but the cluster has none of its progress, as after a restore. It starts no later than its first run",
+          settings.name());
+    }
+    listOffsets(startsAtEnd)
+        .forEach(
+            (topicPartition, offset) -> {
+              long startOffset = offset;
+              if (!committed.isEmpty()) {
+                long firstStartOffset =
+                    getFirstStartOffset(topicPartition, committed.get(topicPartition.partition()));
+                startOffset = startsAtEnd ? firstStartOffset : Math.min(offset, firstStartOffset);
+              }
+              partitions.get(topicPartition.partition()).startAt(startOffset);
+            });
+  }
+
+  /** A partition that was added after the last commit has no {@code progress}. */
+  private long getFirstStartOffset(TopicPartition partition, @Nullable Progress progress) {
+    long offset = progress == null ? 0 : progress.startOffset();
+    if (offset == SourceToken.UNKNOWN_OFFSET && settings.start() == SourceSettings.Start.LATEST) {
+      throw SourcePartition.createUnknownStartException(partition, settings);
+    }
+    return Math.max(0, offset);
+  }
+
+  private Map<TopicPartition, Long> listOffsets(boolean atEnd) throws InterruptedException {
+    Set<TopicPartition> assignment = consumer.assignment();
+    return KafkaRequests.retryRequest(
+        "list the offsets of topic " + settings.topic(),
+        stopRequest,
+        () -> atEnd ? consumer.endOffsets(assignment) : consumer.beginningOffsets(assignment));
   }
 
   /** Starts to track the partitions whose offsets were not reached by reading with an epoch. */
@@ -417,14 +456,16 @@ final class KafkaSource implements Connector {
     partitions.forEach(SourcePartition::startDigest);
   }
 
-  private Map<Integer, LogDigest> collectDigests() {
-    Map<Integer, LogDigest> digests = new HashMap<>();
+  private Map<Integer, Progress> collectDigests() {
+    Map<Integer, Progress> digests = new HashMap<>();
     partitions.forEach(
-        partition -> digests.put(partition.getTopicPartition().partition(), partition.getDigest()));
+        partition ->
+            digests.put(partition.getTopicPartition().partition(), partition.getProgress()));
     return digests;
   }
 
-  private void compareLogs(Map<Integer, LogDigest> digests) throws InterruptedException {
+  private void compareLogs(Map<Integer, Progress> committed, Runnable keepAlive)
+      throws InterruptedException {
     describeUnchangedTopic();
     List<LogComparison> comparisons =
         partitions.stream()
@@ -434,13 +475,22 @@ final class KafkaSource implements Connector {
                     LogComparison.create(
                         partition.getTopicPartition(),
                         partition.getDigest(),
-                        digests.get(partition.getTopicPartition().partition())))
+                        committed.get(partition.getTopicPartition().partition())))
             .filter(LogComparison::hasUncommittedRecords)
             .toList();
     if (!comparisons.isEmpty()) {
+      Runnable afterPoll =
+          () -> {
+            if (stopRequest.isDone()) {
+              throw new CancellationException("stopped while comparing topic " + settings.topic());
+            }
+            keepAlive.run();
+          };
       try (KafkaConsumer<byte[], byte[]> reader = clients.createConsumer()) {
         comparisons.forEach(
-            comparison -> comparison.compareRecords(reader, skipsDeletedRecords, stopRequest));
+            comparison ->
+                comparison.compareRecords(
+                    reader, skipsDeletedRecords, settings.allowsCompaction(), afterPoll));
       }
     }
   }

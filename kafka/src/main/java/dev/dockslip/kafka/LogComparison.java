@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -26,9 +24,11 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
   static LogComparison create(
-      TopicPartition partition, LogDigest readDigest, @Nullable LogDigest committedDigest) {
-    if (committedDigest != null && committedDigest.startOffset() == readDigest.startOffset()) {
-      return new LogComparison(partition, readDigest, committedDigest);
+      TopicPartition partition,
+      LogDigest readDigest,
+      CommittedDigests.@Nullable Progress committed) {
+    if (committed != null && committed.digest().startOffset() == readDigest.startOffset()) {
+      return new LogComparison(partition, readDigest, committed.digest());
     }
     if (readDigest.startOffset() > 0) {
       throw new IllegalStateException(
@@ -42,9 +42,22 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
     return committedDigest.endOffset() < readDigest.endOffset();
   }
 
-  /** Throws {@link IllegalStateException} unless the log is known to be unchanged. */
+  /**
+   * The log's present digest, and whether any of the offsets that were read again has no record.
+   */
+  private record Rereading(LogDigest digest, boolean hasGap) {}
+
+  /**
+   * Throws {@link IllegalStateException} unless the log is known to be unchanged, or compaction can
+   * explain the change and is allowed.
+   *
+   * @param afterPoll may throw to end the comparison
+   */
   void compareRecords(
-      Consumer<byte[], byte[]> consumer, boolean skipsDeletedRecords, Future<?> stopRequest) {
+      Consumer<byte[], byte[]> consumer,
+      boolean skipsDeletedRecords,
+      boolean allowsCompaction,
+      Runnable afterPoll) {
     LOGGER.info("Comparing {} with what was read", describeOffsets());
     consumer.assign(List.of(partition));
     if (requireNonNull(consumer.endOffsets(List.of(partition)).get(partition))
@@ -52,11 +65,17 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
       throw SourcePartition.createTruncationException(partition, readDigest.endOffset());
     }
     try {
-      if (!computeDigest(consumer, stopRequest).equals(readDigest)) {
+      Rereading rereading = rereadRecords(consumer, afterPoll);
+      if (rereading.digest().equals(readDigest)) {
+        return;
+      }
+      if (!allowsCompaction || !rereading.hasGap()) {
         throw new IllegalStateException(
             describeOffsets()
                 + " no longer hold what the source has read there, so Kafka has lost records, as after a restore; new records at those offsets would count as duplicates");
       }
+      LOGGER.warn(
+          "Cannot compare {}, from which compaction may have removed records", describeOffsets());
     } catch (OffsetOutOfRangeException exception) {
       if (!skipsDeletedRecords) {
         throw new IllegalStateException(
@@ -68,20 +87,22 @@ record LogComparison(TopicPartition partition, LogDigest readDigest, LogDigest c
     }
   }
 
-  private LogDigest computeDigest(Consumer<byte[], byte[]> consumer, Future<?> stopRequest) {
+  private Rereading rereadRecords(Consumer<byte[], byte[]> consumer, Runnable afterPoll) {
     LogDigest digest = committedDigest;
+    long recordCount = 0;
     consumer.seek(partition, digest.endOffset());
     while (consumer.position(partition) < readDigest.endOffset()) {
-      if (stopRequest.isDone()) {
-        throw new CancellationException("stopped while comparing " + describeOffsets());
-      }
       for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
         if (record.offset() < readDigest.endOffset()) {
           digest = digest.withRecord(RecordChecksum.compute(record));
+          recordCount++;
         }
       }
+      afterPoll.run();
     }
-    return digest.extendTo(readDigest.endOffset());
+    return new Rereading(
+        digest.extendTo(readDigest.endOffset()),
+        recordCount < readDigest.endOffset() - committedDigest.endOffset());
   }
 
   private String describeOffsets() {

@@ -113,11 +113,7 @@ final class SourcePartition {
     if (offset.equals(OptionalLong.of(0))) {
       startOffset = 0;
     } else if (settings.start() == SourceSettings.Start.LATEST) {
-      return offset.orElseThrow(
-          () ->
-              new IllegalStateException(
-                  "the restored partitions hold no offset of %s, and the release that first ran the source did not store where it started; set source.%s.start = earliest to send them all records from offset 0, or rename the source to continue at the topic's end"
-                      .formatted(topicPartition, settings.name())));
+      return offset.orElseThrow(() -> createUnknownStartException(topicPartition, settings));
     }
     return 0;
   }
@@ -133,6 +129,10 @@ final class SourcePartition {
   /** Without a digest, returns the one that {@link #startDigest} would start. */
   LogDigest getDigest() {
     return digest == null ? LogDigest.createEmpty(nextOffset) : digest;
+  }
+
+  CommittedDigests.Progress getProgress() {
+    return new CommittedDigests.Progress(getDigest(), startOffset);
   }
 
   /** Must follow the commit of {@link #getDigest}, whose absence from then on shows a restore. */
@@ -253,10 +253,16 @@ final class SourcePartition {
     passRecord(record);
   }
 
-  /** Updates all parts of the token together, since a new epoch stores it within a poll. */
+  /**
+   * Updates all parts of the token together, since a new epoch stores it within a poll. A resend
+   * moves neither back: a successor expects no record between the last one and the digest's end.
+   */
   private void passRecord(ConsumerRecord<byte[], byte[]> record) {
-    lastRecord = RecordChecksum.compute(record);
-    digest = getDigest().withRecord(lastRecord);
+    RecordChecksum checksum = RecordChecksum.compute(record);
+    if (lastRecord == null || checksum.offset() > lastRecord.offset()) {
+      lastRecord = checksum;
+    }
+    digest = getDigest().withRecord(checksum);
     nextOffset = record.offset() + 1;
   }
 
@@ -334,6 +340,13 @@ final class SourcePartition {
     return new IllegalStateException(
         "%s was truncated below the source's offset %d, so Kafka has lost records; new records at those offsets would count as duplicates"
             .formatted(partition, offset));
+  }
+
+  static IllegalStateException createUnknownStartException(
+      TopicPartition partition, SourceSettings settings) {
+    return new IllegalStateException(
+        "the restored partitions hold no offset of %s, and the release that first ran the source did not store where it started; set source.%s.start = earliest to send them all records from offset 0, or rename the source to continue at the topic's end"
+            .formatted(partition, settings.name()));
   }
 
   private IllegalStateException createReplacementException(long offset) {

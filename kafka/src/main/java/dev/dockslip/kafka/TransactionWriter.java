@@ -9,8 +9,10 @@ import dev.dockslip.client.Emitted;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -48,6 +50,14 @@ final class TransactionWriter implements AutoCloseable {
   private SinkCheckpoint checkpoint = SinkCheckpoint.ABSENT;
   private @Nullable SinkProducer producer;
 
+  /** Whether the next transaction of {@link #writeBatches} has a reset record without positions. */
+  private boolean replacesResetRecord;
+
+  @FunctionalInterface
+  private interface Transaction {
+    void commit(SinkProducer producer) throws InterruptedException;
+  }
+
   TransactionWriter(
       SinkSettings settings, UUID clusterId, KafkaClients clients, Future<?> stopRequest) {
     this.settings = settings;
@@ -55,7 +65,7 @@ final class TransactionWriter implements AutoCloseable {
     this.stopRequest = stopRequest;
     transactionalId = "dockslip/" + clusterId + "/" + settings.output() + "/" + settings.name();
     admin = clients.createAdmin();
-    cursorTopic = new CursorTopic(settings.cursorTopic(), transactionalId, clients);
+    cursorTopic = new CursorTopic(settings, transactionalId, clients);
   }
 
   /** Supersedes earlier instances, and returns the stored positions by partition. */
@@ -66,19 +76,44 @@ final class TransactionWriter implements AutoCloseable {
         () -> {
           TopicDescription topic = KafkaRequests.describeTopic(admin, settings.topic());
           new CursorTopicSetup(settings.cursorTopic(), topic, admin).prepareTopic();
+          // Before the announcement and the initialization, which stop that topic's sink.
+          checkSameTopic(cursorTopic.readStableCheckpoint());
           return topic;
         });
-    return writeBatches(List.of());
+    Map<Integer, Position> positions = writeBatches(List.of());
+    // The positions of a reset record outlast restarts, until the sink writes further emits.
+    replacesResetRecord = true;
+    return positions;
   }
 
   /** Commits those of {@code batches} that are not in Kafka, and returns the stored positions. */
   Map<Integer, Position> writeBatches(List<EmitBatch<byte[]>> batches) throws InterruptedException {
+    return runTransaction(transaction -> commitBatches(transaction, batches));
+  }
+
+  /** Stores the positions after which the sink continues if its checkpoint is deleted. */
+  void writeResetPositions(SortedMap<Integer, Position> positions) throws InterruptedException {
+    runTransaction(
+        transaction ->
+            transaction.commitRecords(
+                List.of(cursorTopic.createResetRecord(checkpoint, positions))));
+    replacesResetRecord = true;
+  }
+
+  /** Tells an operator how to delete the checkpoint. */
+  String describeCursorDeletion() {
+    return "write a record with key %s and a null value to partition 0 of topic %s"
+        .formatted(transactionalId, settings.cursorTopic());
+  }
+
+  private Map<Integer, Position> runTransaction(Transaction transaction)
+      throws InterruptedException {
     return KafkaRequests.retryRequest(
         "commit a transaction of sink " + settings.name(),
         stopRequest,
         () -> {
           try {
-            commitBatches(producer != null ? producer : openProducer(), batches);
+            transaction.commit(producer != null ? producer : openProducer());
             return checkpoint.positions();
           } catch (KafkaException exception) {
             closeProducer();
@@ -98,6 +133,15 @@ final class TransactionWriter implements AutoCloseable {
         || (cursorTopic.hasCommitted() && contents.checkpoint().epoch() > checkpoint.epoch())) {
       throw new IllegalStateException(
           "superseded by a later instance with transactional id " + transactionalId);
+    }
+  }
+
+  /** A drill's cluster has the id of its source, and so the same transactional ids. */
+  private void checkSameTopic(SinkCheckpoint stored) {
+    if (stored.topic() != null && !stored.topic().equals(settings.topic())) {
+      throw new IllegalStateException(
+          "the sink's cursor belongs to topic %s, which would miss the emits that are written to %s. In a drill, or to write both topics, give this sink another name. To move the sink for good, stop it, and %s"
+              .formatted(stored.topic(), settings.topic(), describeCursorDeletion()));
     }
   }
 
@@ -123,10 +167,18 @@ final class TransactionWriter implements AutoCloseable {
     CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);
     checkNotSuperseded(contents);
     SinkCheckpoint stored = contents.checkpoint();
+    checkSameTopic(stored);
     if (!cursorTopic.hasCommitted()) {
       checkpoint =
           new SinkCheckpoint(
-              stored.epoch() + 1, stored.positions(), selectPartitionCount(stored, partitionCount));
+              stored.epoch() + 1,
+              stored.positions(),
+              selectPartitionCount(stored, partitionCount),
+              settings.topic());
+      replacesResetRecord |=
+          stored.epoch() == 0
+              || stored.topic() == null
+              || !Objects.equals(stored.topicPartitionCount(), checkpoint.topicPartitionCount());
     } else if (stored.epoch() < checkpoint.epoch()) {
       throw new IllegalStateException(
           "topic " + settings.cursorTopic() + " has lost the record with key " + transactionalId);
@@ -178,11 +230,14 @@ final class TransactionWriter implements AutoCloseable {
                 .formatted(batch.partition(), previous.sequence(), stored.sequence()));
       }
     }
-    SinkCheckpoint nextCheckpoint =
-        new SinkCheckpoint(checkpoint.epoch(), nextPositions, checkpoint.topicPartitionCount());
+    SinkCheckpoint nextCheckpoint = checkpoint.withPositions(nextPositions);
+    if (replacesResetRecord) {
+      records.add(cursorTopic.createResetRecord(checkpoint, Collections.emptySortedMap()));
+    }
     records.add(cursorTopic.createRecord(nextCheckpoint));
     transaction.commitRecords(records);
     checkpoint = nextCheckpoint;
+    replacesResetRecord = false;
     cursorTopic.recordCommit();
   }
 

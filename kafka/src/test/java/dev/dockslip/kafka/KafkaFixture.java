@@ -140,6 +140,14 @@ final class KafkaFixture implements AutoCloseable {
     waitUntil(() -> readTopicSettings(topic).entrySet().containsAll(settings.entrySet()));
   }
 
+  void deleteCursor(String cursorTopic, String transactionalId) throws InterruptedException {
+    try (var producer = broker.getClients().createProducer(null)) {
+      KafkaRequests.awaitResult(
+          producer.send(
+              new ProducerRecord<>(cursorTopic, 0, transactionalId.getBytes(UTF_8), null)));
+    }
+  }
+
   /** Does what {@code kafka-transactions.sh abort} does, and returns whether one was open. */
   boolean abortOpenTransaction(TopicPartition partition) throws Exception {
     for (ProducerState state :

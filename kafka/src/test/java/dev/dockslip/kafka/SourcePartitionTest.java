@@ -7,6 +7,7 @@ import dev.dockslip.client.ProducerSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Timeout(180)
 class SourcePartitionTest {
   private static final String TOPIC = "epoch-within-a-poll";
+  private static final String RESEND_TOPIC = "killed-during-a-resend";
 
   private final KafkaFixture fixture;
   private final SourceSettings settings =
@@ -48,6 +50,37 @@ class SourcePartitionTest {
     assertThat(fixture.readEventCount(TOPIC)).isEqualTo(4);
   }
 
+  /** The first successor is killed during its resend, after some partitions have caught up. */
+  @Test
+  void successorResumesFromATokenThatWasStoredDuringAResend() throws InterruptedException {
+    List<ConsumerRecord<byte[], byte[]>> records =
+        LongStream.range(0, 5).mapToObj(offset -> createRecord(RESEND_TOPIC, offset, 0)).toList();
+    LogDigest digest = LogDigest.createEmpty(0);
+    for (ConsumerRecord<byte[], byte[]> record : records.subList(0, 4)) {
+      digest = digest.withRecord(RecordChecksum.compute(record));
+    }
+    var tokenOfIntactPartitions =
+        new SourceToken(
+            1, 0, LeaderEpoch.ofRecord(0), RecordChecksum.compute(records.get(3)), digest);
+    try (Producer producer = fixture.client.openProducer(ProducerSettings.named(RESEND_TOPIC))) {
+      SourcePartition partition = createPartition(producer, tokenOfIntactPartitions);
+      partition.prepareSeek();
+      partition.submitRecords(records.subList(0, 1));
+      partition.storePosition().join();
+      partition.submitRecords(records.subList(1, 3));
+      producer.advancePosition(3).join();
+    }
+
+    try (Producer producer = fixture.client.openProducer(ProducerSettings.named(RESEND_TOPIC))) {
+      SourcePartition partition =
+          createPartition(producer, SourceToken.decode(producer.findToken().orElseThrow()));
+      int firstOffset = Math.toIntExact(partition.prepareSeek().offset());
+      partition.submitRecords(records.subList(firstOffset, 5));
+    }
+
+    assertThat(fixture.readEventCount(RESEND_TOPIC)).isEqualTo(5);
+  }
+
   private SourcePartition createPartition(Producer producer, SourceToken token) {
     return new SourcePartition(
         new TopicPartition(TOPIC, 0),
@@ -60,7 +93,12 @@ class SourcePartitionTest {
   }
 
   private static ConsumerRecord<byte[], byte[]> createRecord(long offset, int leaderEpoch) {
-    var ping = KafkaFixture.createPing(TOPIC, TOPIC, "ping-" + offset);
+    return createRecord(TOPIC, offset, leaderEpoch);
+  }
+
+  private static ConsumerRecord<byte[], byte[]> createRecord(
+      String key, long offset, int leaderEpoch) {
+    var ping = KafkaFixture.createPing(TOPIC, key, "ping-" + offset);
     return new ConsumerRecord<>(
         TOPIC,
         /* partition= */ 0,

@@ -149,6 +149,31 @@ class SourceRecoveryTest {
   }
 
   @Test
+  void continuesAfterAComparisonThatOutlastsTheIdleTimeout() throws Exception {
+    int recordCount = 40;
+    sendPings(fixture.broker, topic, 0, recordCount - 1);
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      expectEventCount(source, recordCount);
+    }
+    String groupId = "dockslip/" + fixture.client.getPlacement().clusterId() + "/" + topic;
+    fixture.admin.deleteConsumerGroups(List.of(groupId)).all().get();
+    sendPings(fixture.broker, topic, 0, 1);
+
+    // Each poll returns one batch after 100 ms, so the comparison takes 4 s.
+    var slowClients =
+        new KafkaClients(
+            Map.of(
+                "bootstrap.servers", fixture.broker.getAddress(),
+                "connections.max.idle.ms", "3000",
+                "fetch.min.bytes", "1000000",
+                "fetch.max.wait.ms", "100",
+                "max.partition.fetch.bytes", "1"));
+    try (var source = RunningConnector.startSource(topic, fixture.client, slowClients)) {
+      expectEventCount(source, recordCount + 1);
+    }
+  }
+
+  @Test
   void readsACompactedTopicOnlyIfAllowed() throws Exception {
     try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
       expectEventCount(source, 1);

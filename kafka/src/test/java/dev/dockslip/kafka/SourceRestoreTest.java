@@ -12,12 +12,18 @@ import dev.dockslip.server.cluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source with {@code start = latest} follows 3 old records, and then the cluster is restored. */
 @ExtendWith(KafkaFixture.Resolver.class)
@@ -78,16 +84,77 @@ class SourceRestoreTest {
     byte[] token = openProducer(fixture.client, "first", "0").findToken().orElseThrow();
 
     openProducer(fixture.client, "test", "0").advancePosition(0, token).join();
+    copyGroup("first", "test");
+    sendPings(fixture.broker, topic, 0, 1);
+
+    expectOneEvent(fixture.client);
+  }
+
+  /** A source of another name has the group, and like one after a restore, no positions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resendsFromItsFirstStartIfTheClusterHasLostAllItsProgress(boolean restartsItsDigest)
+      throws Exception {
+    startSource(fixture.client, "first").close();
+    sendPings(fixture.broker, topic, 0, 2);
+    try (var source = startSource(fixture.client, "first")) {
+      source.expectWhileRunning("2 events", () -> fixture.readEventCount(topic) == 2);
+    }
+    if (restartsItsDigest) {
+      var settings =
+          new SourceSettings("first", topic, "shipment", SourceSettings.Start.LATEST, null);
+      new RunningConnector(
+              stop ->
+                  new KafkaSource(
+                      settings,
+                      false,
+                      /* skipsTruncationCheck= */ true,
+                      fixture.client,
+                      fixture.broker.getClients(),
+                      stop))
+          .close();
+    }
+    copyGroup("first", "test");
+    fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    sendPings(fixture.broker, topic, 1, 1);
+
+    try (var source = startSource(fixture.client, "test")) {
+      source.expectWhileRunning("3 further events", () -> fixture.readEventCount(topic) >= 5);
+    }
+    assertThat(fixture.readEventCount(topic)).as("event count").isEqualTo(5);
+  }
+
+  @Test
+  void earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost() throws Exception {
+    KafkaClients clients = fixture.broker.getClients();
+    var first = new SourceSettings("first", topic, "shipment", SourceSettings.Start.EARLIEST, null);
+    try (var source =
+        new RunningConnector(
+            stop -> new KafkaSource(first, false, fixture.client, clients, stop))) {
+      source.expectWhileRunning(
+          "the events", () -> fixture.readEventCount(topic) == OLD_RECORD_COUNT);
+    }
+    copyGroup("first", topic);
+    fixture
+        .admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+
+    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
+      source.expectFailure(
+          "offsets 0 to 1 .* were deleted", () -> fixture.readEventCount(topic) > OLD_RECORD_COUNT);
+    }
+  }
+
+  private void copyGroup(String fromName, String toName) throws Exception {
     String groupPrefix = "dockslip/" + fixture.client.getPlacement().clusterId() + "/";
     var offsets =
         fixture
             .admin
-            .listConsumerGroupOffsets(groupPrefix + "first")
+            .listConsumerGroupOffsets(groupPrefix + fromName)
             .partitionsToOffsetAndMetadata();
-    fixture.admin.alterConsumerGroupOffsets(groupPrefix + "test", offsets.get()).all().get();
-    sendPings(fixture.broker, topic, 0, 1);
-
-    expectOneEvent(fixture.client);
+    fixture.admin.alterConsumerGroupOffsets(groupPrefix + toName, offsets.get()).all().get();
   }
 
   @Test

@@ -62,7 +62,8 @@ class StaleBrokerTest {
   void startingSinkReadsLatestCursor() throws InterruptedException {
     writeBatches(staleBroker.getClients(), 1);
     writeBatches(fixture.broker.getClients(), 5);
-    staleConsumerCount.set(1);
+    // One for the check of the cursor's topic, and one for the read of the latest cursor.
+    staleConsumerCount.set(2);
 
     try (TransactionWriter writer = createWriter(createClients(staleBroker))) {
       assertThat(writer.claimSink()).isEqualTo(Map.of(0, new Position(5, HISTORY_ID)));

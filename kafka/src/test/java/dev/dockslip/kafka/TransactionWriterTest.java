@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,7 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -219,6 +221,89 @@ class TransactionWriterTest {
     }
   }
 
+  /** As the sink of a drill, whose cluster has the same id. */
+  @Test
+  void sinkOfAnotherTopicNeitherFencesNorMovesTheCursor() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    String otherTopic = topic + "-drill";
+    fixture.broker.createTopic(otherTopic, 1);
+    try (TransactionWriter production = createWriter(cursorTopic);
+        TransactionWriter drill = createWriter(otherTopic, cursorTopic)) {
+      production.claimSink();
+      production.writeBatches(List.of(createBatch(1, "one")));
+
+      assertThatThrownBy(drill::claimSink).hasMessageContaining("belongs to topic " + topic + ",");
+
+      production.writeBatches(List.of(createBatch(2, "two")));
+    }
+    assertThat(fixture.readValuesUntil(topic, "two")).containsExactly("one", "two");
+
+    deleteCursor(cursorTopic);
+    try (TransactionWriter moved = createWriter(otherTopic, cursorTopic)) {
+      assertThat(moved.claimSink()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsItsPartitionCountIfItsCursorIsDeleted() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1, "one")));
+    }
+    int partitionCount = 5;
+    assertThat(BuiltInPartitioner.partitionForKey("key".getBytes(UTF_8), partitionCount))
+        .isPositive();
+    fixture
+        .admin
+        .createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+        .all()
+        .get();
+    KafkaFixture.waitUntil(() -> countPartitions() == partitionCount);
+    deleteCursor(cursorTopic);
+
+    try (TransactionWriter writer = createWriter(cursorTopic);
+        var reader = fixture.createReader(topic, partitionCount)) {
+      assertThat(writer.claimSink()).isEmpty();
+      writer.writeBatches(List.of(createBatch(2, "two")));
+
+      List<Integer> partitions = new ArrayList<>();
+      while (partitions.size() < 2) {
+        reader.poll(Duration.ofMillis(100)).forEach(record -> partitions.add(record.partition()));
+      }
+      assertThat(partitions).containsExactly(0, 0);
+    }
+  }
+
+  @Test
+  void resetPositionsOutlastRestartsAndApplyOnce() throws Exception {
+    String cursorTopic = topic + "-cursors";
+    var positions = new TreeMap<>(Map.of(0, new SinkCheckpoint.Position(1, HISTORY_ID)));
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      writer.claimSink();
+      writer.writeBatches(List.of(createBatch(1, "one"), createBatch(2, "lost")));
+      writer.writeResetPositions(positions);
+    }
+    assertThat(claimSink(cursorTopic)).containsEntry(0, new SinkCheckpoint.Position(2, HISTORY_ID));
+
+    deleteCursor(cursorTopic);
+    assertThat(claimSink(cursorTopic)).isEqualTo(positions);
+
+    deleteCursor(cursorTopic);
+    assertThat(claimSink(cursorTopic)).isEmpty();
+  }
+
+  private Map<Integer, SinkCheckpoint.Position> claimSink(String cursorTopic)
+      throws InterruptedException {
+    try (TransactionWriter writer = createWriter(cursorTopic)) {
+      return writer.claimSink();
+    }
+  }
+
+  private void deleteCursor(String cursorTopic) throws InterruptedException {
+    fixture.deleteCursor(cursorTopic, "dockslip/" + clusterId + "/output/name");
+  }
+
   @Test
   void resumesFromACheckpointOfVersion1() throws Exception {
     String cursorTopic = topic + "-cursors";
@@ -271,6 +356,11 @@ class TransactionWriterTest {
       first.claimSink();
       var slowClients =
           new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+            @Override
+            public KafkaConsumer<byte[], byte[]> createConsumer() {
+              return fixture.broker.getClients().createConsumer();
+            }
+
             // Runs between the successor's initialization and its first commit.
             @Override
             KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
@@ -502,6 +592,14 @@ class TransactionWriterTest {
 
   private TransactionWriter createWriter(String cursorTopic) {
     return createWriter(cursorTopic, fixture.broker.getClients());
+  }
+
+  private TransactionWriter createWriter(String sinkTopic, String cursorTopic) {
+    return new TransactionWriter(
+        new SinkSettings("name", "output", sinkTopic, cursorTopic),
+        clusterId,
+        fixture.broker.getClients(),
+        new CompletableFuture<>());
   }
 
   private TransactionWriter createWriter(String cursorTopic, int partitionCount) {
