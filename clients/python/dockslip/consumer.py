@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, TypedDict
 
-from .transport import Transport, encode_json, format_path
+from .transport import DockslipError, Transport, encode_json, format_path
 
 
 class Emit(TypedDict):
@@ -32,7 +32,7 @@ class Consumer:
     ) -> None:
         self._transport = transport
         self._segments = ("outputs", output, "subscriptions", subscription)
-        self.cursor: str = self._send_request("claim", "cursor", claim)["cursor"]
+        self.cursor: str = self._claim_share(claim)["cursor"]
         # A split's new partition waits for an acknowledgement that a crash may have omitted.
         self.acknowledge(Page([], self.cursor))
 
@@ -46,8 +46,16 @@ class Consumer:
     def acknowledge(self, page: Page) -> None:
         """Moves past page, and lets the cluster delete its emits."""
         self.cursor = page.cursor
-        self._send_request("acknowledge", None, {"cursor": page.cursor})
+        path = format_path(*self._segments, "acknowledge")
+        self._transport.send_request(path, None, encode_json({"cursor": page.cursor}))
 
-    def _send_request(self, action: str, expected_member: str | None, body: Mapping[str, Any]) -> Any:
-        path = format_path(*self._segments, action)
-        return self._transport.send_request(path, expected_member, encode_json(body))
+    def _claim_share(self, claim: Mapping[str, Any]) -> Any:
+        """Confirms a claim that creates a deleted subscription again, which a delayed one cannot."""
+        path, body = format_path(*self._segments, "claim"), encode_json(claim)
+        try:
+            return self._transport.send_request(path, "cursor", body)
+        except DockslipError as error:
+            if error.type != "precondition-required":
+                raise
+            headers = {"If-Match": error.problem["etag"]}
+        return self._transport.send_request(path, "cursor", body, headers)

@@ -24,12 +24,14 @@ FOREIGN_ANSWERS = [
 class TransportTest(unittest.TestCase):
     def start_node(self, answer_request):
         """Serves the status and body that answer_request returns for the client's port."""
+        entity_tags = self.entity_tags = []
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
             def do_POST(self):
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                entity_tags.append(self.headers.get("If-Match"))
                 status, body = answer_request(self.client_address[1])
                 self.send_response(status)
                 self.send_header("Content-Type", "application/json")
@@ -80,6 +82,15 @@ class TransportTest(unittest.TestCase):
         error = pickle.loads(pickle.dumps(DockslipError(UNAVAILABLE, may_be_applied=True)))
 
         self.assertEqual((error.type, error.outcome), ("unavailable", "unknown"))
+
+    def test_claim_of_a_deleted_subscription_is_confirmed(self):
+        refusal = {**UNAVAILABLE, "type": "urn:dockslip:problem:precondition-required", "etag": '"1"'}
+        documents = [(200, {"founding_partitions": [0]}), (428, refusal), (200, {"cursor": "a"}), (200, {})]
+        answers = [(status, json.dumps(document).encode()) for status, document in documents]
+        client = self.create_client([self.start_node(lambda _: answers.pop(0))])
+
+        self.assertEqual(client.subscribe("updates", "billing").cursor, "a")
+        self.assertEqual(self.entity_tags, [None, None, '"1"', None])
 
     def test_client_leaves_a_hung_node(self):
         hung_node = socket.create_server(("127.0.0.1", 0))

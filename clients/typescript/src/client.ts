@@ -1,5 +1,5 @@
 import { Consumer } from "./consumer.js";
-import { Transport, type ClientOptions } from "./transport.js";
+import { DockslipError, Transport, type ClientOptions } from "./transport.js";
 
 const PROCESSING_WAIT_MILLIS = 10_000;
 
@@ -111,10 +111,17 @@ export class Client {
       );
     }
     const segments = ["outputs", output, "subscriptions", subscription];
-    const claim = await this.#transport.sendRequest<{ cursor: string }>({
+    const request = {
       segments: [...segments, "claim"],
       expectedMember: "cursor",
       body: JSON.stringify({ cursor, rewind: rewind || undefined, partitions: all.filter((_, index) => index % memberCount === memberIndex) }),
+    };
+    const claim = await this.#transport.sendRequest<{ cursor: string }>(request).catch((error: unknown) => {
+      if (!(error instanceof DockslipError && error.type === "precondition-required")) {
+        throw error;
+      }
+      // Confirms that it creates a deleted subscription again, which a delayed claim cannot.
+      return this.#transport.sendRequest<{ cursor: string }>({ ...request, headers: { "if-match": String(error.problem.etag) } });
     });
     const consumer = new Consumer<T>(this.#transport, segments, claim.cursor);
     // A split's new partition waits for an acknowledgement that a crash may have omitted.

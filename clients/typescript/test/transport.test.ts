@@ -19,9 +19,9 @@ const FOREIGN_ANSWERS: Answer[] = [
 ];
 
 /** The node hangs if `answerRequest` returns nothing. */
-async function startNode(context: TestContext, answerRequest: () => Answer | undefined): Promise<string> {
-  const server = http.createServer((_, response) => {
-    const answer = answerRequest();
+async function startNode(context: TestContext, answerRequest: (request: http.IncomingMessage) => Answer | undefined): Promise<string> {
+  const server = http.createServer((request, response) => {
+    const answer = answerRequest(request);
     if (answer) {
       response.writeHead(answer[0], { "content-type": "application/json" }).end(answer[1]);
     }
@@ -40,6 +40,20 @@ for (const foreignAnswer of FOREIGN_ANSWERS) {
     assert.deepEqual(answers, []);
   });
 }
+
+test("the claim of a deleted subscription is confirmed", async (context) => {
+  const refusal = { type: "urn:dockslip:problem:precondition-required", detail: "", outcome: "not_applied", etag: '"1"' };
+  const answers: Answer[] = [[200, '{"founding_partitions": [0]}'], [428, JSON.stringify(refusal)], [200, '{"cursor": "a"}'], [200, "{}"]];
+  const entityTags: unknown[] = [];
+  const url = await startNode(context, (request) => {
+    entityTags.push(request.headers["if-match"]);
+    return answers.shift();
+  });
+
+  await new Client({ urls: [url] }).subscribe("updates", "billing");
+
+  assert.deepEqual(entityTags, [undefined, undefined, '"1"', undefined]);
+});
 
 test("the client leaves a hung node", async (context) => {
   const answers: Answer[] = [[503, UNAVAILABLE]];

@@ -11,8 +11,18 @@ import org.jspecify.annotations.Nullable;
  * reads the epoch. Once one attempt has succeeded, every other one has an outdated condition.
  */
 final class ClaimCall {
+  /** Decides on each refusal, which has the subscription's current condition. */
+  @FunctionalInterface
+  interface Guard {
+    Guard NONE = (refusal, nextAttempt) -> nextAttempt.run();
+
+    /** Runs {@code nextAttempt}, now or later on the loop, or ends the call by not doing so. */
+    void checkCondition(Response.ClaimResult refusal, Runnable nextAttempt);
+  }
+
   private final Router router;
   private final Request.Claim claim;
+  private final Guard guard;
   private final Consumer<Response.Claimed> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private @Nullable PartitionCall<?> call;
@@ -20,10 +30,12 @@ final class ClaimCall {
   ClaimCall(
       Router router,
       Request.Claim claim,
+      Guard guard,
       Consumer<Response.Claimed> onSuccess,
       Consumer<DockslipException> onFailure) {
     this.router = router;
     this.claim = claim;
+    this.guard = guard;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
   }
@@ -34,7 +46,6 @@ final class ClaimCall {
 
   /** Stops retrying. No callback runs afterwards. */
   void cancel() {
-
     if (call != null) {
       call.cancel();
     }
@@ -52,9 +63,12 @@ final class ClaimCall {
               if (result.isClaimed()) {
                 onSuccess.accept(result.claim());
               } else {
-                claimConditionally(
-                    result.claim().epoch(),
-                    timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos));
+                guard.checkCondition(
+                    result,
+                    () ->
+                        claimConditionally(
+                            result.claim().epoch(),
+                            timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos)));
               }
             },
             onFailure);

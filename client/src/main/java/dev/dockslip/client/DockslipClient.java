@@ -205,7 +205,8 @@ public final class DockslipClient implements AutoCloseable {
 
   /** Returns single requests on a subscription, as an alternative to {@link #subscribe}. */
   public <T> ManualConsumer<T> getManualConsumer(Output<T> output, String subscription) {
-    return new ManualConsumer<>(router, output, subscription, partition -> false);
+    return new ManualConsumer<>(
+        router, output, subscription, partition -> false, /* maxDeletionTime= */ Long.MAX_VALUE);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.dockslip.client;
 
 import dev.dockslip.api.Output;
+import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Emit;
@@ -12,7 +13,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Reads a subscription one request at a time, for callers that assign partitions and keep cursors
- * themselves. It holds no state, so any client can continue from a cursor. Thread-safe.
+ * themselves. It holds no cursor, so any client can continue from a cursor. Thread-safe.
  *
  * <p>A split gives some keys of a partition to a new one. So that no caller misses their emits, a
  * fetch fails with {@code UNASSIGNED_PARTITION} until {@link #withAssignedPartitions} has that one.
@@ -22,8 +23,18 @@ public final class ManualConsumer<T> {
   private final Output<T> output;
   private final String subscription;
   private final IntPredicate isAssigned;
+  private final long maxDeletionTime;
 
-  ManualConsumer(Router router, Output<T> output, String subscription, IntPredicate isAssigned) {
+  /** Shared by concurrent claims, each of which would ask every partition. Belongs to the loop. */
+  private CompletableFuture<Void> creation = CompletableFuture.completedFuture(null);
+
+  ManualConsumer(
+      Router router,
+      Output<T> output,
+      String subscription,
+      IntPredicate isAssigned,
+      long maxDeletionTime) {
+    this.maxDeletionTime = maxDeletionTime;
     this.isAssigned = isAssigned;
     Limits.checkKey("subscription name", subscription);
     this.router = router;
@@ -36,12 +47,40 @@ public final class ManualConsumer<T> {
    * isAssigned} accepts. The predicate is tested after each fetch, on any thread.
    */
   public ManualConsumer<T> withAssignedPartitions(IntPredicate isAssigned) {
-    return new ManualConsumer<>(router, output, subscription, isAssigned);
+    return new ManualConsumer<>(router, output, subscription, isAssigned, maxDeletionTime);
   }
 
   /**
-   * Creates the subscription on {@code partition} if needed, and fences its earlier consumers
-   * there. Returns the new epoch with the acknowledged sequence.
+   * Returns a consumer for a caller whose claims may have been delayed. They fail with {@code
+   * OUTDATED_CONDITION} instead of undoing a deletion that is later than {@code time}.
+   *
+   * @param time a result of {@link #readDeletionTime}, or 0
+   */
+  public ManualConsumer<T> withMaxDeletionTime(long time) {
+    return new ManualConsumer<>(router, output, subscription, isAssigned, time);
+  }
+
+  /**
+   * Returns the time of the subscription's deletion in epoch milliseconds, or 0 if it exists or was
+   * not deleted within the last hour.
+   */
+  public CompletableFuture<Long> readDeletionTime() {
+    CompletableFuture<Long> time = CompletableFuture.completedFuture(0L);
+    for (int partition : router.listPartitions()) {
+      var request =
+          new Request.ConditionalClaim(
+              partition, output.name(), subscription, Request.UNKNOWN_VERSION);
+      time =
+          router
+              .call(request, Response.ClaimResult.class)
+              .thenCombine(time, (refusal, latest) -> Math.max(latest, refusal.getDeletionTime()));
+    }
+    return time;
+  }
+
+  /**
+   * Fences the subscription's earlier consumers on {@code partition}, and returns the new epoch
+   * with the acknowledged sequence. The first claim creates the subscription on all partitions.
    */
   public CompletableFuture<Cursor> claimPartition(int partition) {
     router.checkPartition(partition);
@@ -51,7 +90,12 @@ public final class ManualConsumer<T> {
         .getLoop()
         .<Response.Claimed>startOperation(
             result ->
-                new ClaimCall(router, claim, result::complete, result::completeExceptionally)
+                new ClaimCall(
+                        router,
+                        claim,
+                        createGuard(partition, result),
+                        result::complete,
+                        result::completeExceptionally)
                     .start(router.getRequestTimeout()))
         .thenApply(
             claimed ->
@@ -106,6 +150,47 @@ public final class ManualConsumer<T> {
             cursor.toPosition(),
             cursor.historyId());
     return router.call(request, Response.Done.class).thenAccept(done -> {});
+  }
+
+  /** Claims {@code partition} last, so that the repeat of a failed claim repeats the creation. */
+  private ClaimCall.Guard createGuard(int partition, CompletableFuture<?> result) {
+    return (refusal, nextAttempt) -> {
+      DockslipException failure =
+          SubscriptionCreation.findDeletionFailure(subscription, refusal, maxDeletionTime);
+      if (failure != null) {
+        result.completeExceptionally(failure);
+      } else if (ClaimConditions.isClaimed(refusal.claim().epoch())) {
+        nextAttempt.run();
+      } else {
+        var unused =
+            createOnOtherPartitions(partition)
+                .whenComplete(
+                    (created, cause) -> {
+                      if (cause == null) {
+                        nextAttempt.run();
+                      } else {
+                        result.completeExceptionally(cause);
+                      }
+                    });
+      }
+    };
+  }
+
+  private CompletableFuture<Void> createOnOtherPartitions(int partition) {
+    if (creation.isDone()) {
+      CompletableFuture<Void> result = new CompletableFuture<>();
+      creation = result;
+      new SubscriptionCreation(
+              router,
+              output.name(),
+              subscription,
+              maxDeletionTime,
+              router.getRequestTimeout(),
+              () -> result.complete(null),
+              result::completeExceptionally)
+          .createOnOthers(partition);
+    }
+    return creation;
   }
 
   /** The client learns of a split before any later answer of its parent. */

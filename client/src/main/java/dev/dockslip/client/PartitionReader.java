@@ -148,6 +148,7 @@ final class PartitionReader {
         new ClaimCall(
             router,
             new Request.Claim(partition, delivery.getOutputName(), delivery.getSubscription()),
+            ClaimCall.Guard.NONE,
             claimed -> {
               acknowledgedPosition = claimed.acknowledgedSequence();
               handledCursor =

@@ -38,12 +38,14 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private final Delivery<?> delivery;
   private final Executor executor;
   private final UndoneSplitCheck undoneSplits;
+  private final SubscriptionCreation creation;
   private final Map<Integer, PartitionReader> readers = new TreeMap<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private String memberName = "";
   private @Nullable PartitionCall<?> joinCall;
   private long heartbeatTimeNanos;
   private int partitionCount;
+  private boolean hasRequestedNamePartition;
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -57,6 +59,15 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
             ? configuredExecutor
             : createExecutor(delivery.getSubscription(), termination);
     undoneSplits = new UndoneSplitCheck(router, delivery, executor, this);
+    creation =
+        new SubscriptionCreation(
+            router,
+            delivery.getOutputName(),
+            delivery.getSubscription(),
+            /* maxDeletionTime= */ Long.MAX_VALUE,
+            PartitionCall.NO_TIMEOUT,
+            () -> {},
+            this::onFailure);
   }
 
   /** Thread-safe. */
@@ -83,6 +94,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
       return;
     }
     closing = true;
+    creation.cancel();
     if (readers.isEmpty()) {
       leave();
     } else {
@@ -133,6 +145,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private void join() {
     memberName = loop.createUniqueName();
     loop.addActivity(this);
+    creation.createOnOthers(router.findNamePartition(delivery.getSubscription()));
     sendHeartbeat();
   }
 
@@ -177,6 +190,17 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     }
     if (hasNewReader) {
       sendHeartbeat();
+    } else {
+      createOnNamePartition();
+    }
+  }
+
+  /** A claim there would make a new leader's list incomplete, so it follows the readers' start. */
+  private void createOnNamePartition() {
+    int partition = router.findNamePartition(delivery.getSubscription());
+    if (!hasRequestedNamePartition && !readers.containsKey(partition)) {
+      hasRequestedNamePartition = true;
+      creation.createOnPartition(partition);
     }
   }
 

@@ -23,6 +23,11 @@ import org.junit.jupiter.api.Test;
 class OutputConsumerTest {
   private static final long EPOCH = 4;
   private static final long HISTORY_ID = 77;
+  private static final int NAME_PARTITION = 1;
+
+  /** Answers the requests with which a starting consumer would create its subscription. */
+  private static final Response.ClaimResult EXISTING_SUBSCRIPTION =
+      Response.ClaimResult.createRefusal(EPOCH - 1, /* deletionTime= */ 0);
 
   /** Sorts after every generated member name, which leaves partition 0 to the consumer. */
   private static final String LATER_MEMBER = "z";
@@ -261,15 +266,22 @@ class OutputConsumerTest {
 
   /** Assigns partition 0 to the consumer, and answers its claim. */
   private void grantPartition(long acknowledgedSequence) {
+    cluster.takeRequest(Request.ConditionalClaim.class).respond(EXISTING_SUBSCRIPTION);
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     cluster.advanceMillis(800);
-    cluster
-        .takeRequest(Request.ConditionalClaim.class)
-        .respond(
-            new Response.ClaimResult(
-                /* isClaimed= */ true,
-                new Response.Claimed(EPOCH, acknowledgedSequence, HISTORY_ID)));
+    var claims = cluster.takeRequests(Request.ConditionalClaim.class);
+    assertThat(claims)
+        .map(claim -> claim.request().partition())
+        .containsExactlyInAnyOrder(0, NAME_PARTITION);
+    for (var claim : claims) {
+      claim.respond(
+          claim.request().partition() == NAME_PARTITION
+              ? EXISTING_SUBSCRIPTION
+              : new Response.ClaimResult(
+                  /* isClaimed= */ true,
+                  new Response.Claimed(EPOCH, acknowledgedSequence, HISTORY_ID)));
+    }
     runHandlerTasks();
   }
 

@@ -38,6 +38,8 @@ public enum Table {
   STREAM(9, Owner.PARTITION),
   /** Stream, first sequence: consecutive emits of one log entry. */
   STREAM_BLOCK(10, Owner.PARTITION),
+  /** One row, from format 5: when subscriptions were recently deleted. */
+  DELETED_SUBSCRIPTIONS(90, Owner.ALL_KEYS),
   /** Service, priority, sequence: a committed request that has no result yet. */
   CALL(11, Owner.DERIVED),
   /** Key, call id: a request that is past its deadline or stopped, and waits for an operator. */

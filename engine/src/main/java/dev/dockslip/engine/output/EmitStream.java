@@ -10,6 +10,7 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -230,16 +231,13 @@ public final class EmitStream {
     return byteCount;
   }
 
-  /**
-   * Returns the epoch of {@code subscriber}. For one without a cursor, returns a value that is no
-   * claim's epoch and changes with every claim, so that it does not recur after a deletion.
-   */
+  /** See {@link ClaimConditions}. */
   long getClaimCondition(String subscriber) {
     Cursor cursor = cursors.get(subscriber);
     if (cursor != null) {
       return cursor.epoch();
     }
-    return lastEpoch == 0 ? 0 : Long.MAX_VALUE - lastEpoch;
+    return ClaimConditions.forAbsentSubscription(lastEpoch);
   }
 
   /** Gives {@code subscriber} a new epoch. A new subscriber starts with the oldest kept emit. */

@@ -41,6 +41,7 @@ public final class Subscriptions {
 
   private final LeaderContext context;
   private final Streams streams;
+  private final DeletedSubscriptions deletions;
 
   /** At most one fetch per output and subscription. */
   private final Map<List<String>, WaitingFetch> waitingFetches = new LinkedHashMap<>();
@@ -50,11 +51,21 @@ public final class Subscriptions {
   public Subscriptions(LeaderContext context, Streams streams) {
     this.context = context;
     this.streams = streams;
+    deletions = new DeletedSubscriptions(context);
   }
 
-  /** See {@link EmitStream#getClaimCondition}. */
-  public long getEpoch(Request.ToSubscription request) {
-    return streams.getOutput(request.output()).getClaimCondition(request.subscription());
+  public Response.ClaimResult claimIfCurrent(Request.ConditionalClaim request) {
+    EmitStream output = streams.getOutput(request.output());
+    long condition = output.getClaimCondition(request.subscription());
+    if (condition == request.expectedEpoch()) {
+      return new Response.ClaimResult(
+          /* isClaimed= */ true,
+          claimSubscription(
+              new Request.Claim(request.partition(), request.output(), request.subscription())));
+    }
+    boolean exists = output.getCursors().containsKey(request.subscription());
+    return Response.ClaimResult.createRefusal(
+        condition, exists ? 0 : deletions.getDeletionTime(request));
   }
 
   /** Returns whether any consumer has claimed the subscription on this partition. */
@@ -149,6 +160,9 @@ public final class Subscriptions {
     EmitStream.Cursor cursor = output.getCursors().get(request.subscription());
     if (cursor != null && cursor.epoch() != request.expectedVersion()) {
       return new Response.CommandResult(/* applied= */ false, cursor.epoch());
+    }
+    if (cursor != null) {
+      deletions.recordDeletion(request);
     }
     output.removeCursor(request.subscription());
     endWaitingFetch(request);

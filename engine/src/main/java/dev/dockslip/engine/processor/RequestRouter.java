@@ -119,7 +119,7 @@ final class RequestRouter {
         case Request.Claim claim ->
             context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
         case Request.ConditionalClaim claim ->
-            context.respondAfterCommit(caller, claimIfCurrent(claim));
+            context.respondAfterCommit(caller, subscriptions.claimIfCurrent(claim));
         case Request.Acknowledge acknowledge ->
             runCommand(caller, () -> subscriptions.acknowledgeEmits(acknowledge));
         case Request.DeleteSubscription delete ->
@@ -186,16 +186,6 @@ final class RequestRouter {
     CRC32C checksum = new CRC32C();
     checksum.update(FrameCodec.encode(new Frame(/* requestId= */ 1, request)));
     bulkReadReserve.answerRead(caller, checksum.getValue(), query);
-  }
-
-  private Response.ClaimResult claimIfCurrent(Request.ConditionalClaim request) {
-    long epoch = subscriptions.getEpoch(request);
-    return epoch == request.expectedEpoch()
-        ? new Response.ClaimResult(
-            /* isClaimed= */ true,
-            subscriptions.claimSubscription(
-                new Request.Claim(request.partition(), request.output(), request.subscription())))
-        : new Response.ClaimResult(/* isClaimed= */ false, new Response.Claimed(epoch, 0, 0));
   }
 
   private void runCommand(Caller caller, Runnable command) {

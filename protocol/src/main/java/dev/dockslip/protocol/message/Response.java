@@ -333,9 +333,22 @@ public sealed interface Response extends Message {
   record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}
 
   /**
-   * Without {@code isClaimed}, nothing has changed, and {@code claim} has only the current epoch.
+   * Without {@code isClaimed}, nothing has changed, and {@code claim} has the current condition as
+   * its epoch.
    */
-  record ClaimResult(boolean isClaimed, Claimed claim) implements Response {}
+  record ClaimResult(boolean isClaimed, Claimed claim) implements Response {
+    /** Refuses a claim. Format 4 has 0 in the place of {@code deletionTime}. */
+    public static ClaimResult createRefusal(long condition, long deletionTime) {
+      return new ClaimResult(
+          /* isClaimed= */ false,
+          new Claimed(condition, /* acknowledgedSequence= */ deletionTime, /* historyId= */ 0));
+    }
+
+    /** Returns when the absent subscription of a refusal was deleted, if recently, or else 0. */
+    public long getDeletionTime() {
+      return claim.acknowledgedSequence();
+    }
+  }
 
   /**
    * A block of consecutive {@link Emit}s, starting after the requested sequence. May be empty.

@@ -83,11 +83,13 @@ final class SubscriptionRequest {
             : Json.decode(body, ClaimBody.class);
     SortedMap<Integer, Cursor> stored =
         claim.cursor() == null ? new TreeMap<>() : decodeCursors(claim.cursor());
+    ManualConsumer<byte[]> claimant =
+        consumer.withMaxDeletionTime(ClaimPreconditions.getMaxDeletionTime(request));
     SortedMap<Integer, Cursor> cursors = Collections.synchronizedSortedMap(new TreeMap<>());
     List<CompletableFuture<Void>> claims = new ArrayList<>();
     for (int partition : selectPartitions(claim, stored)) {
       claims.add(
-          consumer
+          claimant
               .claimPartition(partition)
               .thenAccept(
                   claimed -> {
@@ -101,6 +103,8 @@ final class SubscriptionRequest {
                   }));
     }
     return ApiContext.joinCommands(claims)
+        .exceptionallyCompose(
+            failure -> ClaimPreconditions.describeFailure(request, consumer, failure))
         .thenCompose(
             _ ->
                 hasMissedSplit()

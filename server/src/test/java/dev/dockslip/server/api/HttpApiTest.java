@@ -337,12 +337,34 @@ class HttpApiTest {
     selectNode().post(path + "/claim", "").expectStatus(200);
     String tag = readEntityTag("DELETE", path);
     sendWithTag("DELETE", path, tag).expectStatus(200);
-    String cursor = selectNode().post(path + "/claim", "").expectStatus(200).toString();
+    String cursor = sendWithTag("POST", path + "/claim", "*").expectStatus(200).toString();
 
     sendWithTag("DELETE", path, tag).expectStatus(412);
 
     selectNode().post(path + "/fetch", cursor).expectStatus(200);
     selectNode().send("DELETE", path, "").expectStatus(200);
+  }
+
+  @Test
+  void delayedClaimDoesNotCreateADeletedSubscription() {
+    String path = "/v1/outputs/notes/subscriptions/deleted";
+    waitUntil(
+        "the cluster has format 5",
+        () -> selectNode().get("/v1/cluster").getJson().path("format_version").asInt(0) >= 5);
+    selectNode().post(path + "/claim", "").expectStatus(200);
+    selectNode().send("DELETE", path, "").expectStatus(200);
+
+    String tag = readEntityTag("POST", path + "/claim");
+    assertThat(selectNode().get("/v1/cluster").getJson().findValuesAsString("subscription"))
+        .doesNotContain("deleted");
+
+    sendWithTag("POST", path + "/claim", tag).expectStatus(200);
+    selectNode().post(path + "/claim", "").expectStatus(200);
+    selectNode().send("DELETE", path, "").expectStatus(200);
+    sendWithTag("POST", path + "/claim", tag)
+        .expectProblem(412, "precondition-failed", "not_applied");
+    assertThat(selectNode().get("/v1/cluster").getJson().findValuesAsString("subscription"))
+        .doesNotContain("deleted");
   }
 
   private static String readEntityTag(String method, String path) {

@@ -1,6 +1,7 @@
 package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.Cursor;
@@ -10,8 +11,11 @@ import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +89,76 @@ class ConsumerClaimTest extends SimulatedScenario {
 
     assertThat(delayed.isClaimed()).as("the delayed attempt has claimed").isFalse();
     awaitResult(client.getManualConsumer(LOG, "reports").claimPartition(0));
+  }
+
+  @Test
+  void firstClaimKeepsTheEmitsOfPartitionsThatAreClaimedLater() {
+    partitionCount = 4;
+    startCluster();
+    ManualConsumer<String> first = client.getManualConsumer(LOG, "reports");
+    Cursor cursor = awaitResult(first.claimPartition(0));
+
+    processEvents(createNames("key", 40), "event");
+    runFor(Duration.ofSeconds(5));
+
+    ManualConsumer<String> later = client.getManualConsumer(LOG, "reports");
+    int emitCount = 0;
+    for (int partition = 1; partition < partitionCount; partition++) {
+      emitCount += countEmits(later, partition, awaitResult(later.claimPartition(partition)));
+    }
+    assertThat(emitCount + countEmits(first, 0, cursor)).isEqualTo(40);
+  }
+
+  @Test
+  void instanceKeepsTheEmitsOfAnotherOneThatNeverClaims() {
+    partitionCount = 4;
+    startCluster();
+    var join =
+        new Request.JoinSubscription(
+            client.getPlacement().findFoundingPartition("reports").id(),
+            LOG.name(),
+            "reports",
+            "hung",
+            /* timeoutMillis= */ 20_000,
+            List.of());
+    SimulatedNode coordinator = cluster.findLeader(join.partition()).orElseThrow();
+    new RawConnection(cluster, coordinator).exchangeRequest(join, Response.Members.class);
+    SimulatedClient process = new SimulatedClient(cluster, "reports");
+    List<String> keys = new ArrayList<>();
+    connectClient(process)
+        .subscribe(
+            LOG,
+            ConsumerSettings.named("reports").withExecutor(process.getProcess()),
+            batch -> batch.emits().forEach(emit -> keys.add(emit.key())));
+    runFor(Duration.ofSeconds(4));
+
+    processEvents(createNames("key", 40), "event");
+    runFor(Duration.ofSeconds(30));
+
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(createNames("key", 40));
+  }
+
+  @Test
+  void deletionIsRememberedAcrossAFailoverForAnHour() {
+    startsConsumer = false;
+    startCluster();
+    waitUntil("the cluster has format 5", () -> client.getPlacement().formatVersion() >= 5);
+    ManualConsumer<String> delayed =
+        client.getManualConsumer(LOG, "reports").withMaxDeletionTime(0);
+    awaitResult(delayed.claimPartition(0));
+    awaitResult(client.getAdmin().deleteSubscription(LOG.name(), "reports"));
+    failOver();
+
+    assertThatThrownBy(() -> awaitResult(delayed.claimPartition(0)))
+        .hasMessageContaining("was deleted");
+
+    setClockOffsets(Duration.ofMinutes(61));
+    runFor(Duration.ofSeconds(10));
+    awaitResult(delayed.claimPartition(0));
+  }
+
+  private int countEmits(ManualConsumer<String> reader, int partition, Cursor cursor) {
+    return awaitResult(reader.fetchEmits(partition, cursor, 1 << 20, Duration.ZERO)).emits().size();
   }
 
   private OutputConsumer startInstance(String name) {
