@@ -45,6 +45,7 @@ final class ClientLoop {
   private volatile @Nullable Thread thread;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile String closedMessage = "the client is closed";
 
   ClientLoop(EventLoop eventLoop, RandomGenerator random) {
     this.eventLoop = eventLoop;
@@ -166,6 +167,14 @@ final class ClientLoop {
     var unused = closeAfter(() -> CompletableFuture.completedFuture(null));
   }
 
+  /** Like {@link #close}, for a client that cannot continue. Each failure has {@code reason}. */
+  synchronized void abort(String reason) {
+    if (!closed) {
+      closedMessage = "the client has closed, since " + reason;
+      close();
+    }
+  }
+
   /**
    * Ends every activity, and the transports only after {@code lastOperation}, which runs on the
    * loop. Thread-safe and idempotent.
@@ -240,7 +249,7 @@ final class ClientLoop {
     }
   }
 
-  private static DockslipException createClosedException() {
-    return new DockslipException(DockslipException.Reason.CLOSED, "the client is closed");
+  private DockslipException createClosedException() {
+    return new DockslipException(DockslipException.Reason.CLOSED, closedMessage);
   }
 }

@@ -65,6 +65,11 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   /** Those of every node seen so far, because nodes differ during a deployment. Thread-safe. */
   private final Set<String> keyTypes = ConcurrentHashMap.newKeySet();
 
+  /**
+   * Their nodes have had other founding partitions, since the last node that had the right ones.
+   */
+  private final Set<NodeLink> refoundedLinks = new LinkedHashSet<>();
+
   private final PlacementReports placementReports = new PlacementReports();
   private final InputReporter inputReporter;
   private final CompletableFuture<Void> undoneSplit = new CompletableFuture<>();
@@ -246,16 +251,26 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     int partitionCount = metadata.placement().listFoundingPartitions().size();
     int expectedCount = placement.listFoundingPartitions().size();
     if (partitionCount != expectedCount) {
-      return "has %d partitions instead of %d, so the cluster was founded again; connect a new client"
-          .formatted(partitionCount, expectedCount);
+      String mismatch =
+          "has %d partitions instead of %d, so the cluster was founded again; connect a new client"
+              .formatted(partitionCount, expectedCount);
+      refoundedLinks.add(link);
+      if (refoundedLinks.containsAll(linksByNodeId.values())) {
+        loop.abort("every node " + mismatch);
+      }
+      return mismatch;
     }
+    refoundedLinks.clear();
     if (metadata.placement().timelineId() > placement.timelineId()) {
       for (Placement.Partition own : placement.partitions()) {
         Placement.Partition offered = metadata.placement().findPartitionById(own.id());
         if (offered == null || offered.firstHash() != own.firstHash()) {
           undoneSplit.complete(null);
-          return "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
-              .formatted(own.id());
+          String mismatch =
+              "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
+                  .formatted(own.id());
+          loop.abort("the cluster " + mismatch);
+          return mismatch;
         }
       }
     }

@@ -176,6 +176,7 @@ class RoutingTest {
     cluster.advanceMillis(31_000);
 
     assertThat(cluster.getFailure(status)).hasMessageContaining("connect a new client");
+    assertThat(cluster.getFailure(status).getReason()).isEqualTo(DockslipException.Reason.CLOSED);
   }
 
   @Test
