@@ -292,7 +292,7 @@ public final class DockslipClient implements AutoCloseable {
 
   /**
    * Completes once a node lacks one of this client's partitions, because a restore or a recovery
-   * has undone its split. Only a new client can use that node.
+   * has undone its split. Only a new client can use that node, and this one soon closes itself.
    */
   public CompletableFuture<Void> awaitUndoneSplit() {
     return router.awaitUndoneSplit();

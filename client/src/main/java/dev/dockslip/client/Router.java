@@ -37,6 +37,9 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   private static final int POLL_INTERVAL_TICKS = 2;
   private static final int PLACEMENT_CHECK_INTERVAL_TICKS = 20;
 
+  /** Lets the answer to the recovery that has undone a split reach its client. */
+  private static final Duration ABORT_DELAY = Duration.ofSeconds(2);
+
   /** Receives what nodes send outside of any route. */
   interface NodeObserver {
     void onNotification(Response notification);
@@ -265,11 +268,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
       for (Placement.Partition own : placement.partitions()) {
         Placement.Partition offered = metadata.placement().findPartitionById(own.id());
         if (offered == null || offered.firstHash() != own.firstHash()) {
-          undoneSplit.complete(null);
           String mismatch =
               "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
                   .formatted(own.id());
-          loop.abort("the cluster " + mismatch);
+          if (undoneSplit.complete(null)) {
+            loop.schedule(ABORT_DELAY.toNanos(), () -> loop.abort("the cluster " + mismatch));
+          }
           return mismatch;
         }
       }

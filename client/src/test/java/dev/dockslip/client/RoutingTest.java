@@ -8,6 +8,7 @@ import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -177,6 +178,35 @@ class RoutingTest {
 
     assertThat(cluster.getFailure(status)).hasMessageContaining("connect a new client");
     assertThat(cluster.getFailure(status).getReason()).isEqualTo(DockslipException.Reason.CLOSED);
+  }
+
+  @Test
+  void consumerFailsOnceARestoreHasUndoneASplit() {
+    Placement founding = client.getPlacement();
+    Placement.Partition parent = founding.partitions().get(founding.partitions().size() - 1);
+    List<Placement.Partition> partitions = new ArrayList<>(founding.partitions());
+    partitions.add(
+        new Placement.Partition(
+            partitions.size(),
+            parent.firstHash() + 1,
+            parent.replicas(),
+            List.of(),
+            List.of(),
+            0,
+            parent.replicas(),
+            List.of(),
+            new Placement.Origin(parent.id(), /* recoveryId= */ 0, /* pending= */ false)));
+    reportPlacement(founding.withPartitions(partitions).withVersion(founding.version() + 1));
+    restartNodes();
+    OutputConsumer consumer =
+        client.subscribe(ScriptedCluster.OUTPUT, ConsumerSettings.named("billing"), batch -> {});
+
+    reportPlacement(founding.withTimelineId(1));
+    restartNodes();
+    cluster.advanceMillis(5000);
+
+    assertThat(cluster.getFailure(consumer.getTermination()))
+        .hasMessageContaining("whose split a restore or a recovery has undone");
   }
 
   @Test

@@ -209,12 +209,13 @@ final class ScriptedCluster implements Network {
       return new Response.Metadata(
           id,
           new Placement(
-              clusterId,
-              placement.version(),
-              placement.formatVersion(),
-              placement.members(),
-              placement.partitions(),
-              placement.controlGroup()),
+                  clusterId,
+                  placement.version(),
+                  placement.formatVersion(),
+                  placement.members(),
+                  placement.partitions(),
+                  placement.controlGroup())
+              .withTimelineId(placement.timelineId()),
           leaders,
           List.of(KEY_TYPE.name()),
           List.of(OUTPUT.name()));

@@ -84,7 +84,7 @@ abstract class AdminCommand implements Runnable, CommandLine.IExitCodeGenerator 
         Map.of("discarded_count", count), List.of("Discarded " + count + " " + description));
   }
 
-  private DockslipClient connectClient() {
+  final DockslipClient connectClient() {
     if (directory == null) {
       return clientOptions
           .findConfiguration(addresses)

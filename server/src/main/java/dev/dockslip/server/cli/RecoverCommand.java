@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -83,13 +84,28 @@ final class RecoverCommand extends AdminCommand {
           result, List.of(), "the cluster has changed since this plan; run the command again");
       return;
     }
-    String error = waitUntilServing(client, result);
+    String error = waitAcrossUndoneSplits(client, result);
     printOutcome(
         result,
         error == null
             ? List.of("All partitions serve. Run 'dockslip enable-calls' to see what was lost.")
             : List.of(),
         error);
+  }
+
+  /** A recovery that undoes a split ends the clients that know it. */
+  private @Nullable String waitAcrossUndoneSplits(
+      DockslipClient client, Response.RecoveryPlan applied) {
+    try {
+      return waitUntilServing(client, applied);
+    } catch (CompletionException failure) {
+      if (!client.awaitUndoneSplit().isDone()) {
+        throw failure;
+      }
+      try (DockslipClient newClient = connectClient()) {
+        return waitAcrossUndoneSplits(newClient, applied);
+      }
+    }
   }
 
   /** Returns why some partitions do not serve, or null once all do. */
