@@ -94,6 +94,7 @@ public final class KnownClients {
 
   private long nextScanNanos;
   private boolean isScanRound;
+  private boolean wasLossUnaccepted;
 
   /** A client that registers earlier may have been trying to since before an outage. */
   private long reconnectEndNanos;
@@ -113,6 +114,7 @@ public final class KnownClients {
     graceMillis = context.settings().timerGracePeriod().toMillis();
     releaseTime = header.inputWatermark;
     handledTime = releaseTime;
+    wasLossUnaccepted = header.areCallsSuspended;
     nextScanNanos = clock.getNanoTime();
     reconnectEndNanos = clock.getNanoTime() + HEARTBEAT_NANOS;
     byte[] prefix = Table.KNOWN_CLIENT.getPrefix();
@@ -217,6 +219,11 @@ public final class KnownClients {
    */
   public void update(long handledNanos, long newHandledTime, long queuedTime) {
     handledTime = newHandledTime;
+    if (wasLossUnaccepted && !header.areCallsSuspended) {
+      // The operator may open the producers only now.
+      holdWatermark(EXPIRY_MILLIS);
+    }
+    wasLossUnaccepted = header.areCallsSuspended;
     isScanRound = clock.getNanoTime() - nextScanNanos >= 0;
     if (isScanRound) {
       scanClients(handledNanos);
@@ -450,8 +457,11 @@ public final class KnownClients {
     }
   }
 
+  /** After a restore or a recovery, producers may still have to resend the lost inputs. */
   private long getHeldWatermark() {
-    return clock.getTime() < header.watermarkHoldEndTime ? heldWatermark : Long.MAX_VALUE;
+    return header.areCallsSuspended || clock.getTime() < header.watermarkHoldEndTime
+        ? heldWatermark
+        : Long.MAX_VALUE;
   }
 
   private KnownClient getOrAddClient(long clientId) {

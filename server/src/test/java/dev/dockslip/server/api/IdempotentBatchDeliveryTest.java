@@ -125,6 +125,26 @@ class IdempotentBatchDeliveryTest {
     assertThat(Duration.ofNanos(loop.getNanoTime())).isLessThan(TIMEOUT.multipliedBy(3));
   }
 
+  @Test
+  void acceptedLinesOfBlockedKeysDoNotHoldBackOtherKeys() {
+    List<Line> lines = createLines(/* lineCount= */ 2000, /* keyCount= */ 2000);
+    List<Integer> submittedIndexes = new ArrayList<>();
+    IdempotentBatchDelivery.Submitter submitter =
+        (index, _, _, _, onAcceptance) -> {
+          submittedIndexes.add(index);
+          loop.execute(onAcceptance);
+          return new CompletableFuture<>();
+        };
+
+    var response =
+        new IdempotentBatchDelivery(submitter, loop, lines, /* awaitsProcessing= */ true, _ -> true)
+            .start();
+    loop.runAllTasks();
+
+    assertThat(response).isNotDone();
+    assertThat(submittedIndexes).hasSameSizeAs(lines).doesNotHaveDuplicates();
+  }
+
   private static List<Line> createLines(int lineCount, int keyCount) {
     return createLines(
         IntStream.range(0, lineCount).mapToObj(Integer::toString).toList(), keyCount);
