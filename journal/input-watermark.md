@@ -70,6 +70,36 @@ Single runs on 16 shared cores, at a load average of 130 to 330 on 32. The other
 | `operator` | 43104 | 25,000 | passed |
 | `interfaces` | 43103 | 25,000 | **6 of `TIMER_DEADLINE`**, none of `TIMER_ORDER`. The three printed timers were 5.6 to 6.1 s late, while the producer was 20 s behind after a restart of all nodes. Not traced. The checker sees neither a key's wait for a call, nor the buffer of the Kafka source |
 
+## Second design
+
+Testers broke the first design on healthy clusters in a dozen ways, with two causes. Each firing waited for fresh answers from all clients, including those that arrived
+meanwhile ([LIMIT-F3](bugs/LIMIT-F3-arriving-clients.md), [F4](bugs/LIMIT-F4-timers-of-one-key.md), [F12](bugs/LIMIT-F12-long-inbox.md)). And a client counted as caught up unless it said otherwise
+([LIMIT-F1, F2](bugs/LIMIT-F1-F2-unsent-http-lines.md), [CONN-F4](bugs/CONN-F4-stalled-source.md)). The leader still asks, and nothing is announced or spilled. No frame or row has changed its format.
+
+| question | choice | rejected, by reasoning and not by measurement |
+| --- | --- | --- |
+| Whom a timer waits for | The clients that were registered at the last round before its lookup, and later ones that have reported earlier input | The oldest input's time in the registration: a new frame, for a window of one round trip. A fixed allowance for new clients: under steady arrivals, every timer is that late |
+| How partitions share evidence | A report can say that the client holds nothing at all. The connection keeps it for every partition of the node, and they await each other's queries | One query for all partitions of a busy client: each answer would cost a pass over every partition's queue. Leases, which promise the future |
+| How that is negotiated | It is a source time of the maximum less 1, which an earlier node takes for no lag, and an earlier client never sends | A new tag, which closes an earlier node's connection |
+| The rate of queries | 10 ms per active client and partition, and 1 ms per idle client and node, up to 0.5 s | A constant interval, whose cost grows with the clients without a bound |
+| A round's cost | A pass over the clients at most once per millisecond and 200 clients. A lookup below the release time takes no pass | A heap by accepted time, which would still need passes for silence and heartbeats |
+| Where input gets its time | `StagedInputs`, for single events and HTTP requests alike, indexed only when a query meets them | An entry per line from the start, which every HTTP batch would pay for |
+| A source's evidence | The leaders' end offsets, once the source has passed them. The client holds its answer back until then | "Caught up" that expires after 1 s: the first second of every stall would be complete. The last poll's time: an empty poll does not show that a broker answered. Backdating records, which changes the order |
+
+One run on four cores of a busy machine had one node with 12 partitions, 1,000 idle clients, 40 arriving per second and a round trip of 100 ms. All 250 timers were complete,
+with a median lateness of 616 ms and a maximum of 936 ms. The idle clients cost the node a quarter of a core. `fleet` was not measured.
+
+The delay still grows with the idle clients up to the heartbeat, which 500 of them reach. With queries, either that delay or their rate has to grow.
+
+Wrong guesses:
+
+- **A shared report only answers queries.** A partition that never needed to ask, because the others kept its evidence fresh, would have gone on awaiting its first answer, and forgotten a healthy client.
+- **A key can keep its page's lookup.** 2,048 busy keys from as many pages would hold a million key names. Each keeps only its own part.
+- **Acceptance can free a batch's per-key window too.** One blocked key would then take all slots. It frees only the batch's slot.
+- **A simulated script that crashes after opening a producer shows LIMIT-F3.** It passed on the old code, because it died before its link was ready. It now reads a key first, as the real script did.
+
+Messages between keys are still outside the watermark (RECORD2-F1, `MessageWatermarkTest`).
+
 ## What cannot be fixed
 
 A client that the partition does not know, or input that has not reached a client, looks like silence, and a silent key's timer must fire. A crashed

@@ -69,7 +69,10 @@ class ClientPopulationTest extends SimulatedScenario {
       startClient(
           (process, script) ->
               process.awaitResult(
-                  script.openProducerAsync(ProducerSettings.anonymous()),
+                  script
+                      .getStateReader()
+                      .readKey(ITEMS.name(), "script")
+                      .thenCompose(_ -> script.openProducerAsync(ProducerSettings.anonymous())),
                   _ -> process.getProcess().schedule(1_000_000, process::kill),
                   _ -> {}));
       runFor(Duration.ofSeconds(2));
