@@ -26,6 +26,7 @@ final class Leader implements Role {
   private long transferDeadline;
   private long lastLeaseEnd;
   private int lateRenewalCount;
+  private boolean isOverdue;
 
   Leader(RaftContext context, long leaseStart) {
     this.context = context;
@@ -59,7 +60,7 @@ final class Leader implements Role {
     if (time > transferDeadline) {
       transferTargetId = 0;
     }
-    Replicator preferred = findReplicator(context.preferredLeaderId);
+    Replicator preferred = findEligiblePreferredLeader();
     if (context.getHealth() == Health.STALLED) {
       replicators.stream()
           .filter(replicator -> isVoter(replicator) && replicator.canTakeOver())
@@ -69,9 +70,7 @@ final class Leader implements Role {
           .ifPresent(replicator -> startTransfer(replicator.followerId));
     } else if (transferTargetId == 0
         && preferred != null
-        && !isDistant(preferred.followerId)
-        && !context.transport.declinesLeadership(preferred.followerId)
-        && preferred.getReadyDuration() >= context.preferredLeaderDelay) {
+        && hasStayedReady(preferred, context.preferredLeaderDelay)) {
       startTransfer(preferred.followerId);
     }
   }
@@ -111,6 +110,35 @@ final class Leader implements Role {
   void startTransfer(int targetId) {
     transferTargetId = targetId;
     transferDeadline = context.timer.getRunningTime() + Timeouts.TRANSFER;
+  }
+
+  void setOverdue(boolean isOverdue) {
+    this.isOverdue = isOverdue;
+  }
+
+  /** The follower of a saturated leader lags whenever it stalls as the leader does. */
+  boolean hasStayedReady(Replicator replicator, long durationNanos) {
+    return replicator.getReadyDuration() >= durationNanos || (isOverdue && replicator.isCaughtUp());
+  }
+
+  /** See {@link RaftNode#findAwaitedFollower}. */
+  @Nullable AwaitedFollower findAwaitedFollower(List<Integer> moveTarget) {
+    if (findReadyTransferTarget() != 0) {
+      return null;
+    }
+    Replicator preferred = findEligiblePreferredLeader();
+    AwaitedFollower awaited = null;
+    for (Replicator replicator : replicators) {
+      if ((replicator.equals(preferred) || moveTarget.contains(replicator.followerId))
+          && replicator.isReceivingLog()
+          && (awaited == null || !awaited.isLagging())) {
+        awaited =
+            new AwaitedFollower(
+                replicator.followerId,
+                replicator.getRemainingLease() > 0 && !replicator.isInSync());
+      }
+    }
+    return awaited;
   }
 
   void flush() {
@@ -205,6 +233,15 @@ final class Leader implements Role {
       }
     }
     return null;
+  }
+
+  private @Nullable Replicator findEligiblePreferredLeader() {
+    Replicator preferred = findReplicator(context.preferredLeaderId);
+    return preferred == null
+            || isDistant(preferred.followerId)
+            || context.transport.declinesLeadership(preferred.followerId)
+        ? null
+        : preferred;
   }
 
   /** Counts the ticks since the last lease in which a quorum has renewed it too late. */

@@ -262,6 +262,28 @@ public final class RaftNode {
     context.preferredLeaderDelay = Timeouts.PREFERRED_LEADER_DELAY + extraDelayNanos;
   }
 
+  /**
+   * Returns a follower that a move or the return to the preferred leader waits for, and prefers one
+   * that lags. Returns null if there is none that less input would help.
+   *
+   * @param moveTarget the voters at the end of the current move, or none
+   */
+  public @Nullable AwaitedFollower findAwaitedFollower(List<Integer> moveTarget) {
+    return context.getRole() instanceof Leader leader
+        ? leader.findAwaitedFollower(moveTarget)
+        : null;
+  }
+
+  /**
+   * Tells a leader whether its wait for an {@link AwaitedFollower} is overdue. The preferred leader
+   * then takes over as soon as it has no backlog.
+   */
+  public void setOverdue(boolean isOverdue) {
+    if (context.getRole() instanceof Leader leader) {
+      leader.setOverdue(isOverdue);
+    }
+  }
+
   /** Sets the voter that takes over if this leader's disk stalls, unless another is healthier. */
   public void setFirstSuccessor(int nodeId) {
     context.firstSuccessorId = nodeId;

@@ -177,6 +177,13 @@ final class Replicator {
         && nextIndex > context.log.getLastIndex();
   }
 
+  /** Returns whether the follower takes entries, so that less input would reduce its lag. */
+  boolean isReceivingLog() {
+    return health.compareTo(Health.STALLED) < 0
+        && !isProbing
+        && context.timer.getRunningTime() - contactTime < Timeouts.DEAD_VOTER;
+  }
+
   boolean isHealthy() {
     return health == Health.HEALTHY && !isProbing;
   }

@@ -12,7 +12,7 @@ import java.util.List;
  * of the memory account and one task of the event loop.
  */
 final class BatchResponses {
-  private record Answer(Caller caller, Response response, long arrivalNanos) {}
+  private record Answer(Caller caller, Response response, long arrivalNanos, long pacingNanos) {}
 
   private final LeaderContext context;
   private List<Answer> answers = new ArrayList<>();
@@ -21,8 +21,8 @@ final class BatchResponses {
     this.context = context;
   }
 
-  void addResponse(Caller caller, Response response, long arrivalNanos) {
-    answers.add(new Answer(caller, response, arrivalNanos));
+  void addResponse(Caller caller, Response response, long arrivalNanos, long pacingNanos) {
+    answers.add(new Answer(caller, response, arrivalNanos, pacingNanos));
   }
 
   /** Attaches the collected responses to the open entry, and charges their memory. */
@@ -33,7 +33,9 @@ final class BatchResponses {
     List<Caller> callers = new ArrayList<>(answers.size());
     List<Response> responses = new ArrayList<>(answers.size());
     long[] arrivalTimesNanos = new long[answers.size()];
+    long[] pacingDelaysNanos = new long[answers.size()];
     for (Answer answer : answers) {
+      pacingDelaysNanos[callers.size()] = answer.pacingNanos();
       arrivalTimesNanos[callers.size()] = answer.arrivalNanos();
       callers.add(answer.caller());
       responses.add(answer.response());
@@ -46,8 +48,9 @@ final class BatchResponses {
         .afterCommit(
             () -> {
               long nowNanos = host.getNanoTime();
-              for (long arrivalNanos : arrivalTimesNanos) {
-                host.recordCommitLatency(nowNanos - arrivalNanos);
+              for (int index = 0; index < arrivalTimesNanos.length; index++) {
+                host.recordCommitLatency(
+                    nowNanos - arrivalTimesNanos[index], pacingDelaysNanos[index]);
               }
               sendAction.run();
             });

@@ -37,6 +37,7 @@ public final class InputAdmission {
       Caller caller,
       Request request,
       long arrivalNanos,
+      long pacingNanos,
       int byteCount,
       CreditIssuer.Sender sender,
       List<KeyId> keyIds,
@@ -95,7 +96,11 @@ public final class InputAdmission {
   public void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
     CreditIssuer.Sender sender = credits.getSender(caller.session(), getProducerName(request));
     long waitNanos = queue.isEmpty() ? 0 : arrivalNanos - queue.element().arrivalNanos();
-    if (credits.isOverCredit(sender, waitNanos)) {
+    boolean isPaced =
+        context.host().isInputPaced()
+            && !caller.session().isPeer()
+            && (request instanceof Request.Produce || request instanceof Request.SubmitEvent);
+    if (credits.isOverCredit(sender, waitNanos, isPaced)) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "partition %d receives events faster than it runs them, and its queue holds %d requests"
@@ -105,7 +110,14 @@ public final class InputAdmission {
     List<KeyId> keyIds = requestKeys(request);
     queue.add(
         new QueuedRequest(
-            caller, request, arrivalNanos, byteCount, sender, keyIds, keyLoader.getOpenBatch()));
+            caller,
+            request,
+            arrivalNanos,
+            isPaced ? CreditIssuer.PACING_NANOS : 0,
+            byteCount,
+            sender,
+            keyIds,
+            keyLoader.getOpenBatch()));
     arrivals.addRequest(
         context.clock().getTimeAt(arrivalNanos),
         keyIds,
@@ -132,7 +144,15 @@ public final class InputAdmission {
   }
 
   public boolean hasWork() {
-    return !queue.isEmpty() && queue.element().keyBatch().pollLoaded();
+    return !queue.isEmpty() && queue.element().keyBatch().pollLoaded() && !isDelayingInput();
+  }
+
+  /** Returns whether the next request waits for the end of its pacing delay. */
+  public boolean isDelayingInput() {
+    QueuedRequest head = queue.peek();
+    return head != null
+        && head.pacingNanos() > 0
+        && context.clock().getNanoTime() - head.arrivalNanos() < head.pacingNanos();
   }
 
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
@@ -329,7 +349,8 @@ public final class InputAdmission {
             ? new Response.MessagesAccepted(
                 producer.lastPosition, context.getLastChildId(), producer.skippedCount)
             : response,
-        head.arrivalNanos());
+        head.arrivalNanos(),
+        head.pacingNanos());
     if (!response.results().isEmpty()) {
       // Replies can be large, and the next batch must find them in the memory account.
       responses.flush();
@@ -341,9 +362,11 @@ public final class InputAdmission {
   private void recordLatencyAfterCommit(QueuedRequest request) {
     LeaderHost host = context.host();
     long arrivalNanos = request.arrivalNanos();
+    long pacingNanos = request.pacingNanos();
     context
         .journal()
-        .afterCommit(() -> host.recordCommitLatency(host.getNanoTime() - arrivalNanos));
+        .afterCommit(
+            () -> host.recordCommitLatency(host.getNanoTime() - arrivalNanos, pacingNanos));
   }
 
   private void finishRequest(Response response) {
@@ -358,12 +381,18 @@ public final class InputAdmission {
     QueuedRequest head = queue.remove();
     arrivals.removeOldestRequest();
     queuedBytes -= head.byteCount();
-    return credits.finishRequest(
-        head.sender(),
-        head.arrivalNanos(),
-        context.host().getNanoTime(),
-        inputCount,
-        head.byteCount());
+    Credit credit =
+        credits.finishRequest(
+            head.sender(),
+            head.arrivalNanos() + head.pacingNanos(),
+            context.host().getNanoTime(),
+            inputCount,
+            head.byteCount());
+    // Credit keeps the queue of a saturated partition around the target.
+    if (credit.queueNanos() > credit.targetQueueNanos() / 2) {
+      context.host().recordSaturation();
+    }
+    return context.host().isInputPaced() ? CreditIssuer.PACED_CREDIT : credit;
   }
 
   private static @Nullable String getProducerName(Request request) {

@@ -332,8 +332,18 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
-  public void recordCommitLatency(long nanos) {
-    LeaderHost.super.recordCommitLatency(nanos);
+  public boolean isInputPaced() {
+    return partition.isInputPaced();
+  }
+
+  @Override
+  public void recordSaturation() {
+    partition.recordSaturation(getNanoTime());
+  }
+
+  @Override
+  public void recordCommitLatency(long nanos, long pacingNanos) {
+    LeaderHost.super.recordCommitLatency(nanos, pacingNanos);
     partition.loadSampler.addCommitLatency(nanos);
   }
 

@@ -59,6 +59,9 @@ public final class Partition implements ReplicaListener {
   /** How long full rows may wait for one checkpoint before another replica should lead. */
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** The time for which a preferred leader must have no lag. More frequent waits prevent that. */
+  private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** How long an elected replica may apply committed entries before another one should lead. */
   private static final long MAX_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -130,6 +133,8 @@ public final class Partition implements ReplicaListener {
   private volatile boolean areClockBoundsCurrent;
 
   private volatile @Nullable PartitionShortage shortage;
+  private volatile boolean isInputPaced;
+  private volatile long saturationEndNanos;
 
   public Partition(int id, Replica replica, NodeServices services) {
     this.id = id;
@@ -147,6 +152,7 @@ public final class Partition implements ReplicaListener {
     nextReclamationNanos = services.environment().eventLoop().getNanoTime();
     lastActiveNanos = nextReclamationNanos;
     staleLeaderEndNanos = nextReclamationNanos;
+    saturationEndNanos = nextReclamationNanos;
     lastPostNanos = nextReclamationNanos - POST_INTERVAL_NANOS;
     maxDirtyBytes = services.maxDirtyBytes();
     engine = new PartitionEngine(this, services);
@@ -409,6 +415,21 @@ public final class Partition implements ReplicaListener {
   }
 
   @Override
+  public boolean isSaturated() {
+    return saturationEndNanos - services.environment().eventLoop().getNanoTime() > 0;
+  }
+
+  @Override
+  public long getRecentCheckpointNanos() {
+    return engine.getRecentCheckpointNanos();
+  }
+
+  @Override
+  public void setInputPaced(boolean isPaced) {
+    isInputPaced = isPaced;
+  }
+
+  @Override
   public void onSteppedDown() {
     postRequests();
     isElected = false;
@@ -461,6 +482,16 @@ public final class Partition implements ReplicaListener {
     return isReplayingTooLong
         || lacksApplication
         || engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
+  }
+
+  /** Thread-safe. */
+  boolean isInputPaced() {
+    return isInputPaced;
+  }
+
+  /** Thread-safe. */
+  void recordSaturation(long nowNanos) {
+    saturationEndNanos = nowNanos + SATURATION_NANOS;
   }
 
   int getId() {

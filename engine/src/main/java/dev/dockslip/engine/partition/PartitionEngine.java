@@ -44,6 +44,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /** A request, and when it reached the node. */
   record Arrival(Caller caller, Request.ToPartition request, long nanos, int byteCount) {}
 
+  private record CheckpointTime(long meanNanos, long endNanos) {}
+
+  private static final long MAX_CHECKPOINT_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -67,6 +70,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private volatile long leaderQueuedBytes;
   private volatile long nextRoundNanos;
   private volatile @Nullable Long rowsFullSinceNanos;
+  private volatile @Nullable CheckpointTime lastCheckpointTime;
+  private volatile @Nullable Long checkpointStartNanos;
 
   /** Whether the open entry has outlasted a round. */
   private boolean isEntryDeferred;
@@ -178,6 +183,20 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   long getCheckpointWaitNanos() {
     Long startNanos = rowsFullSinceNanos;
     return startNanos == null ? 0 : eventLoop.getNanoTime() - startNanos;
+  }
+
+  /** Returns how long checkpoints take, or 0 if none is recent or unfinished. Thread-safe. */
+  long getRecentCheckpointNanos() {
+    Long startNanos = checkpointStartNanos;
+    return Math.max(
+        getMeanCheckpointNanos(), startNanos == null ? 0 : eventLoop.getNanoTime() - startNanos);
+  }
+
+  private long getMeanCheckpointNanos() {
+    CheckpointTime time = lastCheckpointTime;
+    return time == null || eventLoop.getNanoTime() - time.endNanos() > MAX_CHECKPOINT_AGE_NANOS
+        ? 0
+        : time.meanNanos();
   }
 
   void wakeIfDue(long nowNanos) {
@@ -348,6 +367,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   @Override
   public Runnable runInBackground(Runnable task, Runnable completion) {
+    long startNanos = eventLoop.getNanoTime();
+    checkpointStartNanos = startNanos;
     AtomicBoolean isStarted = new AtomicBoolean();
     Runnable runOnce =
         () -> {
@@ -356,6 +377,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
           }
           try {
             task.run();
+            recordCheckpointTime(startNanos);
             post(
                 () -> {
                   rowsFullSinceNanos = null;
@@ -375,6 +397,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
+  public long getNanoTime() {
+    return eventLoop.getNanoTime();
+  }
+
+  @Override
   public boolean loadsRowsInAdvance() {
     return services.environment().loadsRowsInAdvance();
   }
@@ -382,6 +409,16 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   @Override
   public boolean runLoad(RowLoad load, Runnable completion) {
     return rowLoader.runLoad(load, () -> post(completion));
+  }
+
+  private void recordCheckpointTime(long startNanos) {
+    long previousNanos = getMeanCheckpointNanos();
+    checkpointStartNanos = null;
+    long endNanos = eventLoop.getNanoTime();
+    long durationNanos = endNanos - startNanos;
+    lastCheckpointTime =
+        new CheckpointTime(
+            previousNanos == 0 ? durationNanos : (previousNanos + durationNanos) / 2, endNanos);
   }
 
   private void beginRound() {

@@ -41,6 +41,8 @@ final class ReplicatedRows {
      */
     Runnable runInBackground(Runnable task, Runnable completion);
 
+    long getNanoTime();
+
     /** See {@link PartitionEnvironment#loadsRowsInAdvance}. */
     boolean loadsRowsInAdvance();
 
@@ -63,6 +65,11 @@ final class ReplicatedRows {
   /** During a checkpoint, changes of this fraction of the memory proceed even if none is free. */
   private static final int MAX_BYTES_PER_EXCESS_BYTE = 8;
 
+  /**
+   * Applying during a checkpoint gains little if the wait for its end is this many times longer.
+   */
+  private static final int MIN_WAIT_PER_APPLY_TIME = 3;
+
   private final PartitionStore store;
   private final Listener listener;
 
@@ -73,6 +80,7 @@ final class ReplicatedRows {
 
   private final ArrayDeque<List<Runnable>> speculativeCommitActions = new ArrayDeque<>();
 
+  private long committedEntryBytes;
   private long maxDirtyBytes;
   private boolean isLoadingEntries;
   private RowCache cache;
@@ -92,6 +100,14 @@ final class ReplicatedRows {
   /** Starts the checkpoint that is being written ahead of its turn. */
   private @Nullable Runnable expediteAction;
 
+  private long lastCheckpointEndNanos;
+
+  /** Since when committed entries have waited for the checkpoint that is being written, or null. */
+  private @Nullable Long waitStartNanos;
+
+  /** Whether committed entries have mostly waited for the previous checkpoint. */
+  private boolean isLimitedByCheckpoints;
+
   private boolean isReclamationRequested;
   private boolean isWritingCheckpoint;
   private boolean isClosed;
@@ -109,6 +125,7 @@ final class ReplicatedRows {
     this.listener = listener;
     cache = createCache();
     applied = store.getCheckpoint();
+    lastCheckpointEndNanos = listener.getNanoTime();
   }
 
   RowCache getCache() {
@@ -154,6 +171,7 @@ final class ReplicatedRows {
       // Other indexes were delivered before a restart of delivery took effect.
       if (entry.index() == applied.index() + committedEntries.size() + 1) {
         committedEntries.add(entry);
+        committedEntryBytes += entry.payload().length;
       }
     }
     applyCommittedEntries();
@@ -216,8 +234,7 @@ final class ReplicatedRows {
         && hasProgress
         && (isRequested
             || cache.hasManyTombstones()
-            || cache.displacesPriorityRows()
-            || cache.getActiveBytes() >= checkpointFraction * maxDirtyBytes / 2
+            || hasEnoughChanges()
             || cache.getCopiedBytes() / MAX_COPIES_PER_DIRTY_BYTE >= maxDirtyBytes)) {
       checkpointFraction = 1;
       frozenChanges = cache.freezeChanges();
@@ -238,6 +255,22 @@ final class ReplicatedRows {
     return new RowCache(store, maxDirtyBytes, KeyId::isMainRowKey);
   }
 
+  /**
+   * A follower whose checkpoints are as large as its saturated leader's never catches up. One that
+   * mostly waits for them therefore fills nearly all of its memory first, while it has a backlog.
+   * If that is less than a batch of entries, it takes as much as the backlog occupies anyway.
+   */
+  private boolean hasEnoughChanges() {
+    if (isLimitedByCheckpoints && !committedEntries.isEmpty()) {
+      return cache.getActiveBytes()
+          >= Math.max(
+              maxDirtyBytes - maxDirtyBytes / MAX_BYTES_PER_EXCESS_BYTE,
+              Math.min(committedEntryBytes, MAX_DECODED_BYTES));
+    }
+    return cache.displacesPriorityRows()
+        || cache.getActiveBytes() >= checkpointFraction * maxDirtyBytes / 2;
+  }
+
   private long getHalfBytes() {
     return Math.ceilDiv(maxDirtyBytes, 2);
   }
@@ -256,9 +289,13 @@ final class ReplicatedRows {
         break;
       }
       if (!isSpeculating && entry.type() == Entry.Type.COMMAND && (isFull() || !prepareEntries())) {
+        if (waitStartNanos == null && isFull()) {
+          waitStartNanos = listener.getNanoTime();
+        }
         break;
       }
       committedEntries.remove();
+      committedEntryBytes -= entry.payload().length;
       applied = applied.advanceTo(entry);
       if (entry.type() == Entry.Type.COMMAND && isSpeculating) {
         confirmSpeculativeEntry();
@@ -318,6 +355,7 @@ final class ReplicatedRows {
     if (checkpoint.index() < applied.index()) {
       applied = checkpoint;
       committedEntries.clear();
+      committedEntryBytes = 0;
       listener.notifyReplica(store, replica -> replica.redeliverAfter(checkpoint.index()));
     }
   }
@@ -350,6 +388,13 @@ final class ReplicatedRows {
       return;
     }
     cache.releaseFrozenChanges();
+    long nowNanos = listener.getNanoTime();
+    isLimitedByCheckpoints =
+        waitStartNanos != null
+            && nowNanos - waitStartNanos
+                > MIN_WAIT_PER_APPLY_TIME * (waitStartNanos - lastCheckpointEndNanos);
+    waitStartNanos = null;
+    lastCheckpointEndNanos = nowNanos;
     listener.notifyReplica(store, replica -> replica.onCheckpointWritten(store));
     applyCommittedEntries();
   }

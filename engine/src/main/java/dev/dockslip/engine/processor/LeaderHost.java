@@ -126,9 +126,21 @@ public interface LeaderHost extends CallOwner {
 
   BackgroundBudget getBackgroundBudget();
 
-  /** Records the time from the arrival of a batch or single event until it was durable. */
-  default void recordCommitLatency(long nanos) {
+  /** Returns whether clients are to be slowed, so that a follower catches up. */
+  default boolean isInputPaced() {
+    return false;
+  }
+
+  /** Records that a request has waited long in the partition's queue. */
+  default void recordSaturation() {}
+
+  /**
+   * Records the time from the arrival of a batch or single event until it was durable.
+   *
+   * @param pacingNanos the deliberate part of that time, which is no sign of overload
+   */
+  default void recordCommitLatency(long nanos, long pacingNanos) {
     getMetrics().recordCommitLatency(nanos);
-    getBackgroundBudget().recordCommitLatency(nanos);
+    getBackgroundBudget().recordCommitLatency(nanos - pacingNanos);
   }
 }

@@ -384,6 +384,7 @@ public final class PartitionProcessor {
   public long getIdleNanos() {
     boolean isWaiting =
         runQueue.hasHeldKeys()
+            || admission.isDelayingInput()
             || scheduler.isBackgroundThrottled()
             || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
     long timerDelayNanos =

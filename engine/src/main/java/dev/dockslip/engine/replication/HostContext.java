@@ -43,6 +43,7 @@ final class HostContext {
   final ClockEstimator clockEstimator = new ClockEstimator();
   final SurvivorClock survivorClock;
   final SlowNodeDetector slowNodeDetector;
+  final HandoverPacer handoverPacer = new HandoverPacer();
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, RetainedCopy> retainedCopies = new LinkedHashMap<>();
   final Map<Integer, OutboundLink> outboundLinks = new LinkedHashMap<>();

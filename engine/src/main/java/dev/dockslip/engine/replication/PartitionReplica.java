@@ -5,6 +5,7 @@ import dev.dockslip.engine.replication.PeerMessage.SnapshotOffer;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.transport.Connection;
+import dev.dockslip.raft.AwaitedFollower;
 import dev.dockslip.raft.BlockingVoters;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
@@ -153,6 +154,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
       checkReplayEnd();
     }
     leaderChoice.tick(listener);
+    updatePacing(now);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     archiver.tick(listener);
     releaseLog();
@@ -176,6 +178,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     snapshots.close();
     archiver.close();
     commitQueue.close();
+    host.handoverPacer.removePartition(partition.id(), host.loop.getNanoTime());
     listener.onRemoved();
   }
 
@@ -454,6 +457,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return recentCommandBytes;
   }
 
+  long getRecentCheckpointNanos() {
+    return listener.getRecentCheckpointNanos();
+  }
+
   PartitionStatus getStatus() {
     return new PartitionStatus(
         partition.id(),
@@ -551,6 +558,20 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   @Override
   public long getTerm() {
     return raft.getTerm();
+  }
+
+  private void updatePacing(long now) {
+    AwaitedFollower follower =
+        raft.isLeader() ? raft.findAwaitedFollower(isSettled() ? List.of() : target) : null;
+    // A move has no alternative, but the return to the preferred leader is optional.
+    boolean isWorthPacing =
+        follower != null
+            && !(isSettled() && host.slowNodeDetector.hasSlowerCheckpoints(follower.nodeId()));
+    HandoverPacer.State state =
+        host.handoverPacer.updatePartition(
+            partition.id(), follower, listener.isSaturated(), isWorthPacing, now);
+    raft.setOverdue(state != HandoverPacer.State.NORMAL);
+    listener.setInputPaced(state == HandoverPacer.State.PACED);
   }
 
   /** Returns whether the group has committed the target of its assignment. */

@@ -33,6 +33,19 @@ public interface ReplicaListener {
   /** Resumes the work that {@link #prepareHandover} has suspended, if any. */
   default void cancelHandover() {}
 
+  /** Returns whether input has recently waited for the leader's state machine. */
+  default boolean isSaturated() {
+    return false;
+  }
+
+  /** Returns how long the latest checkpoints have taken, or 0 if none is recent. */
+  default long getRecentCheckpointNanos() {
+    return 0;
+  }
+
+  /** Sets whether the leader slows its clients, so that a follower catches up. */
+  default void setInputPaced(boolean isPaced) {}
+
   /** This replica no longer leads. Called before any entry of a later term is delivered. */
   void onSteppedDown();
 

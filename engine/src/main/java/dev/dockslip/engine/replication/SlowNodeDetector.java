@@ -84,6 +84,7 @@ final class SlowNodeDetector {
   private boolean isReplayingLog;
   private boolean isCommittingResults;
   private long typicalDelayNanos;
+  private long checkpointMillis;
   private double ownBytesPerSecond;
   private double provenBytesPerSecond;
 
@@ -177,7 +178,20 @@ final class SlowNodeDetector {
         meter == null
             ? 0
             : TimeUnit.NANOSECONDS.toMillis(
-                meter.getNarrowDelayNanos(provenBytesPerSecond, host.loop.getNanoTime())));
+                meter.getNarrowDelayNanos(provenBytesPerSecond, host.loop.getNanoTime())),
+        host.placement.formatVersion() >= SpeedReport.CHECKPOINT_MILLIS_FORMAT_VERSION
+            ? checkpointMillis
+            : 0);
+  }
+
+  /**
+   * Returns whether {@code peerId} would lead a partition that checkpoints limit much more slowly.
+   */
+  boolean hasSlowerCheckpoints(int peerId) {
+    return checkpointMillis > 0
+        && getPeerReport(peerId).checkpointMillis()
+            > Math.max(
+                MIN_DELAY_RATIO * checkpointMillis, TimeUnit.NANOSECONDS.toMillis(MIN_SYNC_NANOS));
   }
 
   /** Returns for how much longer this node must be fit before it takes partitions again. */
@@ -272,6 +286,12 @@ final class SlowNodeDetector {
         Math.max(
             Math.max(tickDelays.getMedianNanos(nowNanos), syncDelays.getMedianNanos(nowNanos)),
             findDelayOfMostLinks(links, link -> link.delays.getMedianNanos(nowNanos)));
+    checkpointMillis =
+        host.replicas.values().stream()
+            .mapToLong(replica -> TimeUnit.NANOSECONDS.toMillis(replica.getRecentCheckpointNanos()))
+            .filter(millis -> millis > 0)
+            .min()
+            .orElse(0);
     ownBytesPerSecond = 0;
     provenBytesPerSecond = 0;
     for (LinkMeter link : links) {

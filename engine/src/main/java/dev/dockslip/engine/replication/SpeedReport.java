@@ -15,6 +15,8 @@ import dev.dockslip.protocol.ByteWriter;
  * @param delayMillis the typical delay of the sender's disk, CPU or links, whichever is longest
  * @param kibibytesPerSecond the most that one of its links has recently carried without a delay
  * @param narrowLinkDelayMillis the delay of its link to the receiver, or 0 unless that is narrow
+ * @param checkpointMillis the time that its fastest partition takes for a checkpoint, or 0 if
+ *     unknown
  */
 record SpeedReport(
     boolean isSlow,
@@ -25,8 +27,9 @@ record SpeedReport(
     int idlePercent,
     long delayMillis,
     long kibibytesPerSecond,
-    long narrowLinkDelayMillis) {
-  static final SpeedReport IDLE = new SpeedReport(false, false, false, false, false, 0, 0, 0, 0);
+    long narrowLinkDelayMillis,
+    long checkpointMillis) {
+  static final SpeedReport IDLE = new SpeedReport(false, false, false, false, false, 0, 0, 0, 0, 0);
 
   private static final int SLOW = 1;
   private static final int STEPPED_DOWN = 2;
@@ -35,6 +38,11 @@ record SpeedReport(
 
   /** Earlier releases ignore this flag. */
   private static final int COMMITTING_RESULTS = 16;
+
+  private static final int HAS_CHECKPOINT_MILLIS = 32;
+
+  /** Below this version, {@code checkpointMillis} must be 0. */
+  static final int CHECKPOINT_MILLIS_FORMAT_VERSION = 5;
 
   static SpeedReport read(ByteReader reader) {
     int flags = reader.readByte();
@@ -47,7 +55,8 @@ record SpeedReport(
         reader.readByte(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readVarint());
+        reader.readVarint(),
+        (flags & HAS_CHECKPOINT_MILLIS) == 0 ? 0 : reader.readVarint());
   }
 
   boolean hasCapacity() {
@@ -61,10 +70,14 @@ record SpeedReport(
                 | (hasSteppedDown ? STEPPED_DOWN : 0)
                 | (isOverloaded ? OVERLOADED : 0)
                 | (isStarved ? STARVED : 0)
-                | (isCommittingResults ? COMMITTING_RESULTS : 0))
+                | (isCommittingResults ? COMMITTING_RESULTS : 0)
+                | (checkpointMillis > 0 ? HAS_CHECKPOINT_MILLIS : 0))
         .writeByte(idlePercent)
         .writeVarint(delayMillis)
         .writeVarint(kibibytesPerSecond)
         .writeVarint(narrowLinkDelayMillis);
+    if (checkpointMillis > 0) {
+      writer.writeVarint(checkpointMillis);
+    }
   }
 }

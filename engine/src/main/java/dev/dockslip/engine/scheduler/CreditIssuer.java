@@ -17,6 +17,19 @@ import org.jspecify.annotations.Nullable;
  * equal parts of what the others leave. See journal/credit.md.
  */
 public final class CreditIssuer {
+  /**
+   * How long a paced partition delays each request of a client. Messages and timers that are behind
+   * one wait as long, which is half of an outbox's response timeout.
+   */
+  public static final long PACING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Lowers a producer's window to one input per {@link #PACING_NANOS}. */
+  public static final Credit PACED_CREDIT =
+      new Credit(PACING_NANOS, PACING_NANOS, /* targetQueueNanos= */ 0);
+
+  /** Leaves a sender of single events an eighth of its share, while the partition is paced. */
+  private static final long MAX_PACED_WORK_NANOS = PACING_NANOS / 8;
+
   /** The goal for an input's latency. A shorter queue would make the batches smaller. */
   private static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -75,10 +88,11 @@ public final class CreditIssuer {
    * Returns whether a request must be refused, while the oldest one has been queued for {@code
    * waitNanos}. Single events have no window, so their callers keep the backlog that way.
    */
-  public boolean isOverCredit(Sender sender, long waitNanos) {
+  public boolean isOverCredit(Sender sender, long waitNanos, boolean isPaced) {
     return sender.sendsSingleEvents
-        && waitNanos > TARGET_QUEUE_NANOS
-        && sender.queuedCount * getInputIntervalNanos(sender) > MAX_SINGLE_EVENT_WAIT_NANOS;
+        && (isPaced || waitNanos > TARGET_QUEUE_NANOS)
+        && sender.queuedCount * getInputIntervalNanos(sender)
+            > (isPaced ? MAX_PACED_WORK_NANOS : MAX_SINGLE_EVENT_WAIT_NANOS);
   }
 
   public void addRequest(Sender sender) {

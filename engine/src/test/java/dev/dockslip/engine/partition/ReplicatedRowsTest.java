@@ -93,6 +93,11 @@ class ReplicatedRowsTest {
     }
 
     @Override
+    public long getNanoTime() {
+      return 0;
+    }
+
+    @Override
     public boolean loadsRowsInAdvance() {
       return false;
     }

@@ -71,6 +71,7 @@ public final class SimulatedNode {
   private @Nullable SyncTimer syncTimer;
   private SimulatedWorkerScheduler.Costs workerCosts = SimulatedWorkerScheduler.Costs.NONE;
   private long stateStoreStalledUntilNanos;
+  private long stateStoreDelayNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
 
@@ -180,6 +181,11 @@ public final class SimulatedNode {
   /** Lets the log report a completed fsync, although its write is still delayed. */
   public void reportSyncProgress() {
     extraSyncCount++;
+  }
+
+  /** Like {@link #setDiskDelay}, but delays only checkpoints and the steps of snapshots. */
+  public void setStateStoreDelay(long delayNanos) {
+    stateStoreDelayNanos = delayNanos;
   }
 
   /** Like {@link #stallDisk}, but delays only checkpoints and the steps of snapshots. */
@@ -499,6 +505,7 @@ public final class SimulatedNode {
 
   private long drawStateStoreLatencyNanos() {
     return Math.max(0, stateStoreStalledUntilNanos - simulator.getNowNanos())
+        + stateStoreDelayNanos
         + drawDiskLatencyNanos();
   }
 
