@@ -98,3 +98,58 @@ partitions were slow then, and the kernel used 10 of the 16 cores: both new JVMs
 on every core, and this host is slow to supply pages. Each now uses four threads. With pages at hand, that
 took 0.5 s instead of 0.23; one start without them took 3 s and 22 s of CPU under the old setting. On the
 seeds 7201 to 7203, the longest stall fell from 364, 179 and 377 ms to 94, 100 and 110.
+
+## Handovers under saturation
+
+A node of the short `operator` scenario [never led again](ci-verdicts.md#a-node-that-never-led-again). The review blamed the rule that a
+target must be free of lag for 3 s, and proposed to slow input until it is. We built that first, and it was not enough.
+
+The real runs below had 30 ms added to every fsync, on three cores of a machine with a load average of 50. That left 20 inputs/s, and a cut
+lasted 45 to 60 s, because it ends only once every partition has acknowledged new inputs. Each row is one run, with each replica's
+backlog logged every second.
+
+| design | followers' backlog before the cut | after the cut |
+| --- | --- | --- |
+| Unchanged | not logged | The scenario ended early; the node led only the control group |
+| Clients are slowed for 5 s | Grew without end, to 1,900 entries | About 4,000 entries, and still growing |
+| And a follower that waits fills 7/8 of its memory before a checkpoint | Under 400 entries | About 3,000 entries, of which it lost at most a third in a minute |
+| **And up to 1 MiB, if its backlog is as large** | Under 200 entries | 3,369 entries fell to 87 in 6 s. The node led after 14 s |
+
+**The wrong guess** was that a follower is at least as fast as its leader. Where checkpoints are the limit, it was a fifth slower. Both write half
+of their memory per checkpoint, but a leader whose rows are full still takes commands and results. Slowing input hardly changed that
+partition's log, since most of it came from operators' commands, retries and calls.
+
+A larger checkpoint gives up applying during the write. A follower therefore takes one only if it has waited for three quarters of the last
+cycle, which bounds the loss at a quarter. The excess over a small share is at most the size of the entries that it already holds.
+
+### Slowing the clients
+
+| option | verdict |
+| --- | --- |
+| Refuse input, as etcd does during a transfer | Not built. Producers would count as stalled after 3 s, and timers would overtake their inputs |
+| Only a lower credit | Not built. The smallest window is one input per round trip, and single events have none |
+| Let messages pass the held input | Not built. The queue's order is what orders timers and inputs |
+| **Hold each request for 250 ms, and grant one input per that time** | Chosen. The backlog stays in the clients, and the hold counts neither as service time nor as overload |
+
+`HandoverPacer` paces only a partition whose input waits. Otherwise a node with a low disk, which reports a lag, would stall a healthy partition.
+Once a wait is overdue, the target takes over after 0.5 s without lag instead of 3 s, because it stalls on each checkpoint as its leader does.
+That rule would also hand a partition to a node with much slower checkpoints, so nodes now tell each other how long theirs take.
+
+`SaturatedHandoverTest` has checkpoints of 200 ms and a capacity of 420 events/s:
+
+| case | before | after |
+| --- | --- | --- |
+| The preferred leader returns after a pause of 3 s | 8.0 s | 4.5 s |
+| After a pause of 30 s | 66 s | 14 s |
+| With checkpoints of 400 ms | not in 2 minutes | 8.3 s |
+| A drain to a new node | 8.1 s | 6.3 s |
+| To one with checkpoints of 300 ms | not in 2 minutes | 8.5 s |
+| Goodput beside a target that never catches up, in the first minute and the next two | 99%, 99% | 93%, 97% |
+| Goodput beside a target with checkpoints of 3.2 s | 99% | 100% |
+
+### What remains under saturation
+
+- A learner with checkpoints of 600 ms was not promoted in 2 minutes. Its backlog grows faster than 5 s of pacing per minute removes it.
+- A target whose checkpoints are up to three times slower gets its partition back, and then limits it.
+- A split starts only while all replicas are in sync, and no pacing helps it.
+- With slow fsyncs, `operator` can still fail because no `skip` or `discard` succeeds in its last 90 s. At 30 ms, inputs waited for over a minute.
