@@ -6,12 +6,15 @@ import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +28,7 @@ final class SplitHistoryTest extends SplitScenario {
   private static final long HASH_UNIT = 1L << 59;
 
   private int replicaCount = 3;
+  private List<String> activeKeys = KEYS;
   private Instant discardedEventTime = Instant.EPOCH;
 
   SplitHistoryTest() {
@@ -92,18 +96,60 @@ final class SplitHistoryTest extends SplitScenario {
   }
 
   @Test
+  void conflictBesideARunningPartitionIsRefused() {
+    createConflictBesideAnIdlePartition();
+
+    Response.RecoveryPlan plan = createOperator().setSourceNode(1).recover();
+
+    assertThat(plan.refusals()).singleElement().asString().contains("both histories have split");
+    assertCounts(activeKeys, 2);
+    assertThat(describeWaits(1)).contains("a copy is kept");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OPS-F1", message = "both histories have split")
+  void keptCopyWithConflictingSplitsContinuesBesideARunningPartition() {
+    createConflictBesideAnIdlePartition();
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(activeKeys, 3);
+  }
+
+  @Test
   void childOfTheDiscardedHistoryIsSplitAgainInTheOldestFormat() {
-    startCluster(
-        () -> {
-          cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MIN));
-          stopAllNodes();
-          startNodes(1, 2, 3);
-        });
+    startClusterInTheOldestFormat();
     createTwoHistories("", "4");
 
     applyRecovery(createOperator().setSourceNode(1));
 
     assertCounts(KEYS, 3);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OPS-F1", message = "partitions after the recovery")
+  void childOfTheKeptHistoryReturnsInTheOldestFormat() {
+    startClusterInTheOldestFormat();
+    createTwoHistories("4", "");
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertThat(cluster.findNewestPlacement().partitions())
+        .as("partitions after the recovery")
+        .hasSize(3);
+    assertCounts(KEYS, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "12, true"})
+  void clientIsToldOnlyOfASplitThatIsUndone(String keptSplits, boolean isUndone) {
+    startCluster();
+    createTwoHistories(keptSplits, "4");
+    CompletableFuture<Void> undoneSplit = client.awaitUndoneSplit();
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertThat(undoneSplit.isDone()).isEqualTo(isUndone);
   }
 
   @Test
@@ -177,7 +223,23 @@ final class SplitHistoryTest extends SplitScenario {
       startNodes(1);
       assertThat(describeWaits(1)).contains("--source-node 1");
     }
-    assertCounts(KEYS, 2);
+    assertCounts(activeKeys, 2);
+  }
+
+  private void startClusterInTheOldestFormat() {
+    startCluster(
+        () -> {
+          cluster.getNodes().forEach(node -> node.setMaxFormatVersion(FormatVersions.MIN));
+          stopAllNodes();
+          startNodes(1, 2, 3);
+        });
+  }
+
+  /** Only partition 0 has events, so node 1 keeps no copy of partition 1. */
+  private void createConflictBesideAnIdlePartition() {
+    startCluster();
+    activeKeys = KEYS.stream().filter(key -> Placement.hashKey(key) < 8 * HASH_UNIT).toList();
+    createTwoHistories("4", "6");
   }
 
   private void runSplits(String positions) {
@@ -195,7 +257,7 @@ final class SplitHistoryTest extends SplitScenario {
   private void processAllKeys() {
     connectNewClient(3);
     producer = openProducer(ProducerSettings.anonymous());
-    processEvents(KEYS, "event");
+    processEvents(activeKeys, "event");
   }
 
   private void connectNewClient(int preferredNodeId) {
