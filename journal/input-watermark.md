@@ -86,8 +86,17 @@ meanwhile ([LIMIT-F3](bugs/LIMIT-F3-arriving-clients.md), [F4](bugs/LIMIT-F4-tim
 | Where input gets its time | `StagedInputs`, for single events and HTTP requests alike, indexed only when a query meets them | An entry per line from the start, which every HTTP batch would pay for |
 | A source's evidence | The leaders' end offsets, once the source has passed them. The client holds its answer back until then | "Caught up" that expires after 1 s: the first second of every stall would be complete. The last poll's time: an empty poll does not show that a broker answered. Backdating records, which changes the order |
 
-One run on four cores of a busy machine had one node with 12 partitions, 1,000 idle clients, 40 arriving per second and a round trip of 100 ms. All 250 timers were complete,
-with a median lateness of 616 ms and a maximum of 936 ms. The idle clients cost the node a quarter of a core. `fleet` was not measured.
+The measurement had one node with 12 partitions, 1,000 idle clients, 40 arriving per second, a round trip of 100 ms and 250 timers. The node, the clients and the delaying proxy shared four cores
+of a busy machine. The runs did not alternate, and had different neighbors on those cores. `fleet` was not measured.
+
+| build | also on those cores | median lateness | maximum | incomplete | node's CPU with only idle clients, in cores |
+| --- | --- | --- | --- | --- | --- |
+| second design | nothing | 584 ms | 642 ms | 0 | 0.29 |
+| second design | a simulation test | 616 ms | 936 ms | 0 | 0.25 |
+| second design | a build and the simulator | 1,087 ms | 2,278 ms | 0 | 0.20 |
+| `103c1311` | a build and the simulator | 3,984 ms | 10,149 ms | 194 | 0.47 |
+
+300 simulator seeds from 8,800,001 had no violation. Of the seven earlier failing seeds, 7700811 (timers 5.1 and 6.6 s late), 7702555 and 7703029 (an input behind a watermark) still fail, and are not traced.
 
 The delay still grows with the idle clients up to the heartbeat, which 500 of them reach. With queries, either that delay or their rate has to grow.
 
