@@ -47,14 +47,18 @@ final class KeptSplits {
   private @Nullable String refusal;
 
   /** Changes nothing if {@code states} lacks {@code sourceNodeId}. */
-  KeptSplits(Placement current, Map<Integer, RecoveryMessage.NodeState> states, int sourceNodeId) {
+  KeptSplits(
+      Placement current,
+      Map<Integer, RecoveryMessage.NodeState> states,
+      Map<Integer, List<CopyLineage>> reportedLineages,
+      int sourceNodeId) {
     this.current = current;
     this.states = states;
     this.sourceNodeId = sourceNodeId;
-    states.forEach(
-        (nodeId, state) -> {
+    reportedLineages.forEach(
+        (nodeId, reported) -> {
           Map<Integer, CopyLineage> lineages = new HashMap<>();
-          state.lineages().forEach(lineage -> lineages.put(lineage.partition().id(), lineage));
+          reported.forEach(lineage -> lineages.put(lineage.partition().id(), lineage));
           lineagesByNodeId.put(nodeId, lineages);
         });
     // A parent has a lower id than its children.

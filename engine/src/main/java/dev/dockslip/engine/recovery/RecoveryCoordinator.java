@@ -85,10 +85,16 @@ public final class RecoveryCoordinator {
       case RecoveryMessage.Query query -> {
         RecoveryMessage.NodeState state = replication.answerQuery(query);
         if (state != null) {
-          sendMessage(senderId, state);
+          List<RecoveryMessage.CopyLineage> lineages = replication.listCopyLineages();
+          sendMessage(
+              senderId,
+              lineages.isEmpty() ? state : new RecoveryMessage.DivergedState(state, lineages));
         }
       }
-      case RecoveryMessage.NodeState state -> polls.forEach(poll -> poll.addState(senderId, state));
+      case RecoveryMessage.NodeState state ->
+          polls.forEach(poll -> poll.addState(senderId, state, List.of()));
+      case RecoveryMessage.DivergedState diverged ->
+          polls.forEach(poll -> poll.addState(senderId, diverged.state(), diverged.lineages()));
       case RecoveryMessage.ClockConfirmation confirmation -> replication.confirmClock(confirmation);
     }
   }
@@ -126,6 +132,8 @@ public final class RecoveryCoordinator {
     private final Consumer<Response> responder;
     private final long startNanos = getNanoTime();
     private final Map<Integer, RecoveryMessage.NodeState> states = new TreeMap<>();
+    private final Map<Integer, List<RecoveryMessage.CopyLineage>> lineagesByNodeId =
+        new TreeMap<>();
     private final Map<Integer, Long> clockErrorsMillis = new TreeMap<>();
     private final Set<Long> queryTimestamps = new HashSet<>();
     private int queryCount;
@@ -190,10 +198,12 @@ public final class RecoveryCoordinator {
           .schedule(QUERY_INTERVAL_NANOS, () -> queryMembers(archive, timelineId));
     }
 
-    void addState(int nodeId, RecoveryMessage.NodeState state) {
+    void addState(
+        int nodeId, RecoveryMessage.NodeState state, List<RecoveryMessage.CopyLineage> lineages) {
       long now = getNanoTime();
       if (queryTimestamps.contains(state.timestamp())) {
         states.put(nodeId, state);
+        lineagesByNodeId.put(nodeId, lineages);
         // The node has read its clock between the query and the response.
         long closestTime =
             Math.clamp(
@@ -209,7 +219,9 @@ public final class RecoveryCoordinator {
     private Response finishPoll(Placement placement, ArchiveState archive) {
       RecoveryPlanner planner;
       try {
-        planner = new RecoveryPlanner(placement, request, states, archive, environment.random());
+        planner =
+            new RecoveryPlanner(
+                placement, request, states, lineagesByNodeId, archive, environment.random());
       } catch (IllegalArgumentException refusal) {
         return new Response.Failure(
             ErrorCode.INVALID_REQUEST, String.valueOf(refusal.getMessage()));

@@ -75,10 +75,11 @@ final class RecoveryPlanner {
       Placement current,
       Request.Recover request,
       Map<Integer, RecoveryMessage.NodeState> states,
+      Map<Integer, List<RecoveryMessage.CopyLineage>> lineages,
       ArchiveState archive,
       RandomGenerator random) {
     this.archive = archive;
-    keptSplits = new KeptSplits(current, states, request.sourceNodeId());
+    keptSplits = new KeptSplits(current, states, lineages, request.sourceNodeId());
     placement = keptSplits.getPlacement();
     this.request = request;
     this.states = states;

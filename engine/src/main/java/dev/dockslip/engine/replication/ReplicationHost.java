@@ -356,8 +356,12 @@ public final class ReplicationHost {
             host.placement.version(),
             TimeUnit.NANOSECONDS.toMillis(host.environment.wallClockNanos().getAsLong()),
             host.survivorClock.getOffsetNanos(),
-            copies,
-            CopyLineages.listReportedLineages(host));
+            copies);
+  }
+
+  /** Returns the lineages that accompany {@link #answerQuery}. */
+  public List<RecoveryMessage.CopyLineage> listCopyLineages() {
+    return CopyLineages.listReportedLineages(host);
   }
 
   /** Lets the replicas be elected whose {@link ArchiveCheck} cannot reach the store. */

@@ -43,7 +43,8 @@ class RecoveryPlannerTest {
                 /* acceptsEmptyPartitions= */ false,
                 0,
                 0),
-            Map.of(1, new RecoveryMessage.NodeState(0, 0, 0, 1, 0, 0, List.of(copy), List.of())),
+            Map.of(1, new RecoveryMessage.NodeState(0, 0, 0, 1, 0, 0, List.of(copy))),
+            Map.of(),
             new ArchiveState(Placement.FOUNDING_TIMELINE_ID, Map.of(), null),
             new SplittableRandom(1))
         .createPlan(List.of())

@@ -115,7 +115,7 @@ public final class PlacementFormat {
         id, peerAddress, clientAddress, zone, state, countAndFlag % 2 == 1, replacedAddresses);
   }
 
-  /** Writes {@code lineages} for a node's metadata or a {@link RecoveryMessage.NodeState}. */
+  /** Writes {@code lineages} for a node's metadata or a {@link RecoveryMessage.DivergedState}. */
   public static void writeLineages(List<RecoveryMessage.CopyLineage> lineages, ByteWriter writer) {
     writer.writeList(
         lineages,

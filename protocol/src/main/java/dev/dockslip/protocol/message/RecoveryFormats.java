@@ -25,6 +25,16 @@ final class RecoveryFormats {
               RecoveryFormats::writeNodeState,
               RecoveryFormats::readNodeState),
           new MessageFormat<>(
+              247,
+              RecoveryMessage.DivergedState.class,
+              (diverged, writer) -> {
+                writeNodeState(diverged.state(), writer);
+                PlacementFormat.writeLineages(diverged.lineages(), writer);
+              },
+              reader ->
+                  new RecoveryMessage.DivergedState(
+                      readNodeState(reader), PlacementFormat.readLineages(reader))),
+          new MessageFormat<>(
               102,
               RecoveryMessage.ClockConfirmation.class,
               (confirmation, writer) -> writer.writeLong(confirmation.clockOffsetNanos()),
@@ -78,9 +88,6 @@ final class RecoveryFormats {
         .writeLong(state.wallClockMillis())
         .writeLong(state.clockOffsetNanos())
         .writeList(state.copies(), RecoveryFormats::writeCopy);
-    if (!state.lineages().isEmpty()) {
-      PlacementFormat.writeLineages(state.lineages(), writer);
-    }
   }
 
   private static RecoveryMessage.NodeState readNodeState(ByteReader reader) {
@@ -91,8 +98,7 @@ final class RecoveryFormats {
         reader.readVarint(),
         reader.readLong(),
         reader.readLong(),
-        reader.readList(RecoveryFormats::readCopy),
-        reader.hasRemaining() ? PlacementFormat.readLineages(reader) : List.of());
+        reader.readList(RecoveryFormats::readCopy));
   }
 
   private static void writeCopy(RecoveryMessage.Copy copy, ByteWriter writer) {

@@ -23,7 +23,6 @@ public sealed interface RecoveryMessage extends Message {
    *
    * @param bootId random for each process
    * @param clockOffsetNanos the node's wall clock minus its monotonic clock
-   * @param lineages those of the diverged copies; none before {@link CopyLineage#FORMAT_VERSION}
    */
   record NodeState(
       long timestamp,
@@ -32,9 +31,14 @@ public sealed interface RecoveryMessage extends Message {
       long placementVersion,
       long wallClockMillis,
       long clockOffsetNanos,
-      List<Copy> copies,
-      List<CopyLineage> lineages)
+      List<Copy> copies)
       implements RecoveryMessage {}
+
+  /**
+   * Replaces {@code state} on a node with diverged copies, from {@link CopyLineage#FORMAT_VERSION}
+   * on.
+   */
+  record DivergedState(NodeState state, List<CopyLineage> lineages) implements RecoveryMessage {}
 
   /** The partition of a diverged copy and its splits, in the last placement that it followed. */
   record CopyLineage(Placement.Partition partition, List<Placement.Partition> descendants) {
