@@ -271,9 +271,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
           String mismatch =
               "lacks partition %d, whose split a restore or a recovery has undone; connect a new client"
                   .formatted(own.id());
-          if (undoneSplit.complete(null)) {
-            loop.schedule(ABORT_DELAY.toNanos(), () -> loop.abort("the cluster " + mismatch));
-          }
+          long timelineId = metadata.placement().timelineId();
+          loop.schedule(ABORT_DELAY.toNanos(), () -> abortUnlessFollowing(timelineId, mismatch));
           return mismatch;
         }
       }
@@ -362,6 +361,16 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
   @Override
   public void onClientClose(DockslipException cause) {
     loop.removeActivity(this);
+  }
+
+  /**
+   * Until the control group has recorded a cutover, only the nodes of its leaders list the child.
+   * So a split is undone only if no node has shown it in {@code timelineId}.
+   */
+  private void abortUnlessFollowing(long timelineId, String mismatch) {
+    if (placement.timelineId() < timelineId && undoneSplit.complete(null)) {
+      loop.abort("the cluster " + mismatch);
+    }
   }
 
   private void adoptPlacement(Placement newPlacement) {
