@@ -88,6 +88,7 @@ under test.
 - [Containing inputs that kill a JVM](containment.md)
 - [Deployments and rate limits](deployments.md)
 - [State fields that another version has added](added-fields.md)
+- [Which version handles a call's result](result-versions.md)
 - [Spans](tracing.md)
 - [REST services](rest-services.md)
 - [Journal reads, replay and the test kit](replay.md)
@@ -97,6 +98,7 @@ under test.
 - [The control plane](control-plane.md)
 - [Placement and leader balancing](placement.md)
 - [Splitting a partition](partition-split.md)
+- [Importing a split's batch in pages](paged-import.md)
 - [Scaling to 60 nodes](scaling.md)
 - [A million events a second](million-events.md)
 - [Reusing a dead node's id](node-id-reuse.md)
@@ -105,6 +107,9 @@ under test.
 - [One online recovery, and starts that check the archive](recovery.md)
 - [Restored copies](restored-copies.md)
 - [The archive](archive.md)
+- [When a timeline is a backup, and when it began](archive-completeness.md)
+- [Emit sequences and cursors across restores](emit-sequences.md)
+- [Splits of two histories](splits-of-two-histories.md)
 
 ## Operation
 
@@ -120,6 +125,7 @@ under test.
 - [Listing, exporting and broadcasting](key-listing.md)
 - [Search attributes](search-attributes.md)
 - [Erasure](erasure.md)
+- [Repeating erasures after a restore](repeated-erasures.md)
 - [Expiry of idle keys](idle-expiry.md)
 
 ## Speed
@@ -153,4 +159,5 @@ under test.
 - [The poison scenario and the memory check](poison-scenario.md)
 - [Reproductions that format 4 made inapplicable](ported-reproductions.md)
 - [Whole-cluster simulation](simulation.md)
+- [Auditing rows in the simulator](row-audit.md)
 - [Review of the changed tests](test-review.md)

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The ids of the bugs, as in docs/known-issues.md. */
+  /** The ids of the bugs, as in the known issues of README.md. */
   String[] bugs();
 
   /** The class, or a superclass, of the failure. */
