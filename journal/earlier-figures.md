@@ -332,7 +332,7 @@ Sixteen scenarios finished, and none broke a promise. `poison` was stopped after
 | --- | --- |
 | `timers` | p99 lateness of 126 ms |
 | `service-outage` | live p99 of 147 ms |
-| `timer-storm` | with seed 4106 at `67c835c4`: drained in 21.0 s; live p99 of 109 ms; p99 of 463 ms for the new producer ([CHAOS-F2](../docs/known-issues.md)) |
+| `timer-storm` | with seed 4106 at `67c835c4`: drained in 21.0 s; live p99 of 109 ms; p99 of 463 ms for the new producer ([CHAOS-F2](../README.md#known-issues)) |
 
 `slow-node --seed 3405`, on a later commit, recovered from its first three faults within 3 s. It took 10 s on the contended core, where the node was
 below [every threshold](../docs/cluster.md#slow-nodes), and its heaps grew by 335 MiB against a limit of 323.
