@@ -23,4 +23,4 @@ Both sides of the override are found by reflection. Letting the default method t
 
 ## What remains
 
-A version that overrides `onCallResult` and gets the result of a version that is not loaded is trusted to handle it.
+A version that overrides `onCallResult` and declares the call's service is trusted to handle its result ([DEPLOY2-F2, F3](bugs/DEPLOY2-F2-F3-override-for-other-calls.md)).

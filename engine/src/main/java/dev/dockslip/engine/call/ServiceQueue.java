@@ -347,6 +347,11 @@ final class ServiceQueue {
     }
   }
 
+  /** Returns whether the rate is so low that the next permit is still over a second away. */
+  private boolean isPermitExclusive(Attempt attempt) {
+    return (eventLoop.getNanoTime() - attempt.startNanos) / 1e9 + 1 < 1 / policy.maxRatePerSecond();
+  }
+
   /** Returns false if a renewal still waits. */
   private boolean renewPermits() {
     for (; !renewals.isEmpty(); renewals.remove()) {
@@ -717,6 +722,10 @@ final class ServiceQueue {
       Renewal renewal = new Renewal(attempt, new CompletableFuture<>());
       eventLoop.execute(
           () -> {
+            if (isPermitExclusive(attempt)) {
+              renewal.grant().complete(true);
+              return;
+            }
             renewals.add(renewal);
             startAttempts();
           });

@@ -218,9 +218,7 @@ public final class InvocationContext implements Context {
         throw guard.abortWithPause(
             "the application has no key type '" + keyId.getKeyType() + "'", null);
       }
-      if (!binding.handlesCallResults()) {
-        checkResultIsNotDiscarded();
-      }
+      checkResultIsNotDiscarded();
       runDecoding(
           invocation.trigger().isLegacy(),
           () -> {
@@ -237,21 +235,32 @@ public final class InvocationContext implements Context {
     return guard.finish(result);
   }
 
-  /** The default {@code onCallResult} ignores a response that the call's version would record. */
+  /** A version that does not know a call ignores the response that the call's version records. */
   private void checkResultIsNotDiscarded() {
     if (!(invocation.trigger() instanceof Trigger.AsyncResult result)
-        || result.refusalStatus() != 0) {
+        || result.refusalStatus() != 0
+        || ResultVersion.canHandleResult(application, keyId, result)) {
       return;
     }
     String version = invocation.pin().version();
     Application origin = environment.application().otherVersions().get(version);
+    boolean isOverridden = application.handlesCallResults(keyId.getKeyType());
+    // Only the default onCallResult pauses the key for a late response by itself.
     if (result.needsHandler()
+        || (result.isLate() && isOverridden)
         || (origin != null && origin.handlesCallResults(keyId.getKeyType()))) {
       throw guard.abort(
           new RunResult.Failed(
               invocation.redriven() ? RunResult.Recovery.DEAD_LETTER : RunResult.Recovery.PAUSE,
-              "call '%s' with id %s succeeded. Application version %s made it and overrides onCallResult, but version %s ran now and does not; make the former available, then retry"
-                  .formatted(result.name(), result.callId(), version, application.version()),
+              "call '%s' with id %s succeeded. Application version %s made it, but version %s ran now and %s; make the former available, then retry"
+                  .formatted(
+                      result.name(),
+                      result.callId(),
+                      version,
+                      application.version(),
+                      isOverridden
+                          ? "lacks service '" + result.service() + "'"
+                          : "does not override onCallResult"),
               null));
     }
   }

@@ -25,14 +25,35 @@ enum ResultVersion {
   static ResultVersion selectFor(
       InvocationEnvironment environment, Application running, KeyId keyId, Invocation invocation) {
     Application current = environment.application();
-    if (!(invocation.trigger() instanceof Trigger.AsyncResult)
+    if (!(invocation.trigger() instanceof Trigger.AsyncResult result)
         || running.version().equals(current.version())) {
       return CURRENT;
     }
-    if (!invocation.calls().isEmpty() || !current.handlesCallResults(keyId.getKeyType())) {
+    if (!invocation.calls().isEmpty() || !canHandleResult(current, keyId, result)) {
       return REQUIRED;
     }
     return environment.withdrawnVersions().contains(running.version()) ? WITHDRAWN : REPLACED;
+  }
+
+  /**
+   * Returns whether {@code version} can know {@code result}. An override in a version without the
+   * call's service is one for other calls.
+   */
+  static boolean canHandleResult(Application version, KeyId keyId, Trigger.AsyncResult result) {
+    return version.handlesCallResults(keyId.getKeyType())
+        && (result.service().isEmpty() || declaresService(version, result.service()));
+  }
+
+  /** The current version also has the bindings of the others. An alias shares its key types too. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean declaresService(Application version, String service) {
+    Application.ServiceBinding binding = version.services().get(service);
+    return binding != null
+        && version.otherVersions().values().stream()
+            .noneMatch(
+                other ->
+                    other.services().get(service) == binding
+                        && other.keyTypes() != version.keyTypes());
   }
 
   /** Returns whether the current version takes over if this run's does not fit the state. */

@@ -436,6 +436,23 @@ class ServiceQueueTest {
     assertThat(attempts).hasSizeGreaterThan(renewals.size());
   }
 
+  @Test
+  void permitIsRenewedAtOnceWhileTheNextIsOverASecondAway() {
+    queue = createQueue(POLICY.withTimeout(Duration.ofSeconds(30)).withMaxRatePerSecond(0.1));
+    submitCalls(1, false);
+    advanceClock(12_000);
+    assertThat(attempts).hasSize(1);
+
+    var earlyRenewal = attempts.getFirst().callback().renewRatePermit();
+    advanceClock(10);
+    assertThat(earlyRenewal).isDone();
+
+    advanceClock(9_000);
+    var lateRenewal = attempts.getFirst().callback().renewRatePermit();
+    advanceClock(10);
+    assertThat(lateRenewal).isNotDone();
+  }
+
   /** Leaves {@code callCount} old calls, and commits that have been slow for a second. */
   private void createBacklog(int callCount) {
     automaticAnswer = RESPONSE;

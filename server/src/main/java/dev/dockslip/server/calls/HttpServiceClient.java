@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * delays its own service alone.
  */
 final class HttpServiceClient {
-  /** Attempts that wait longer for a token or connection could be written together. */
-  private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
   private final ServiceEndpoint.Http endpoint;
   private final Duration timeout;
   private final HttpRequestFactory requests;
@@ -39,9 +36,7 @@ final class HttpServiceClient {
   private final EventLoop eventLoop;
   private final AtomicInteger queuedAttemptCount = new AtomicInteger();
   private final HttpConnectionPool pool;
-
-  /** The time that every attempt needs to get its connection. Used on the event loop. */
-  private long minConnectNanos;
+  private final WriteDelays writeDelays = new WriteDelays();
 
   HttpServiceClient(String serviceName, ServiceEndpoint.Http endpoint, ServicePolicy policy) {
     this(serviceName, endpoint, policy, /* tokens= */ null);
@@ -58,7 +53,6 @@ final class HttpServiceClient {
     // A service may close an idle connection just as a request is written, which looks like a lost
     // response. A call that cannot be repeated therefore gets a new connection.
     boolean reusesConnections = !policy.isAtMostOnce();
-    minConnectNanos = reusesConnections ? 0 : Long.MAX_VALUE;
     HttpRoute route = HttpRoute.of(endpoint.uri());
     requests = new HttpRequestFactory(endpoint, route, reusesConnections);
     eventLoop =
@@ -127,6 +121,7 @@ final class HttpServiceClient {
       AccessTokens.@Nullable Token token,
       long startNanos,
       ResponseReceiver callback) {
+    WriteDelays.Preparation preparation = writeDelays.startPreparation(System.nanoTime());
     RestRequest restRequest = RestEnvelope.tryDecode(body);
     FullHttpRequest request;
     try {
@@ -150,7 +145,8 @@ final class HttpServiceClient {
             timeout,
             endpoint,
             () -> rejectToken(token),
-            callback));
+            callback),
+        preparation);
   }
 
   private void rejectToken(AccessTokens.@Nullable Token token) {
@@ -163,9 +159,9 @@ final class HttpServiceClient {
    * Writes the request only in the first nine tenths of the timeout. A late request could reach the
    * service after the engine has settled the call.
    */
-  private void sendRequest(HttpServiceConnection.Attempt attempt) {
+  private void sendRequest(
+      HttpServiceConnection.Attempt attempt, WriteDelays.Preparation preparation) {
     long deadlineNanos = attempt.startNanos() + timeout.toNanos() / 10 * 9;
-    long connectStartNanos = System.nanoTime();
     Future<HttpServiceConnection> connection = pool.acquireConnection(deadlineNanos);
     var _ =
         connection.addListener(
@@ -176,30 +172,37 @@ final class HttpServiceClient {
                     .accept(
                         new AttemptResult.NotProcessed("cannot connect: " + connection.cause(), 0));
               } else if (attempt.callback().hasRateLimit()
-                  && isPermitStale(attempt.startNanos(), connectStartNanos)) {
-                writeAfterRenewal(attempt, connection.getNow(), deadlineNanos);
+                  && writeDelays.finishPreparation(
+                      preparation, attempt.startNanos(), System.nanoTime())) {
+                writeAfterRenewal(
+                    attempt,
+                    connection.getNow(),
+                    deadlineNanos,
+                    System.nanoTime() - preparation.startNanos());
               } else {
                 writeRequest(attempt, connection.getNow(), deadlineNanos);
               }
             });
   }
 
-  /** A delay that every attempt has changes no rate, so a renewal would only waste a permit. */
-  private boolean isPermitStale(long permitNanos, long connectStartNanos) {
-    long nowNanos = System.nanoTime();
-    minConnectNanos = Math.min(minConnectNanos, nowNanos - connectStartNanos);
-    return nowNanos - permitNanos - minConnectNanos > MAX_WRITE_DELAY_NANOS;
-  }
-
   private void writeAfterRenewal(
-      HttpServiceConnection.Attempt attempt, HttpServiceConnection connection, long deadlineNanos) {
+      HttpServiceConnection.Attempt attempt,
+      HttpServiceConnection connection,
+      long deadlineNanos,
+      long preparationNanos) {
     var _ =
         attempt
             .callback()
             .renewRatePermit()
             .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
             .whenCompleteAsync(
-                (_, _) -> writeRequest(attempt, connection, deadlineNanos), eventLoop);
+                (_, failure) -> {
+                  if (failure != null || !connection.isOpen()) {
+                    writeDelays.recordRenewalTimeout(preparationNanos);
+                  }
+                  writeRequest(attempt, connection, deadlineNanos);
+                },
+                eventLoop);
   }
 
   private void writeRequest(

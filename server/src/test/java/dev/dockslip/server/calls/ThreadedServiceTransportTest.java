@@ -131,6 +131,48 @@ class ThreadedServiceTransportTest {
   }
 
   @Test
+  void retryIsWrittenIfPermitsAreFurtherApartThanTheTimeout() throws IOException {
+    URI uri = startServer(ThreadedServiceTransportTest::echoRequest);
+    bindService(
+        new ServiceEndpoint.Http(
+            uri,
+            () ->
+                new CompletableFuture<Map<String, String>>()
+                    .completeOnTimeout(Map.of(), 100, TimeUnit.MILLISECONDS)
+                    .join()),
+        ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(2)));
+
+    // On a loaded machine, a retry can be delayed for longer than its predecessors.
+    for (int index = 0; index < 20 && exchanges.isEmpty(); index++) {
+      CompletableFuture<AttemptResult> result = new CompletableFuture<>();
+      transport.send(
+          service,
+          "id",
+          new byte[1],
+          null,
+          new ResponseReceiver() {
+            @Override
+            public void accept(AttemptResult attemptResult) {
+              result.complete(attemptResult);
+            }
+
+            @Override
+            public boolean hasRateLimit() {
+              return true;
+            }
+
+            @Override
+            public CompletableFuture<?> renewRatePermit() {
+              return new CompletableFuture<>();
+            }
+          });
+      var _ = result.join();
+    }
+
+    assertThat(exchanges).isNotEmpty();
+  }
+
+  @Test
   void postsRequestWithCallIdAndFreshHeadersOnOneConnection() throws IOException {
     AtomicInteger tokenCount = new AtomicInteger();
     URI uri =

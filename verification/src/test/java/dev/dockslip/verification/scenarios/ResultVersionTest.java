@@ -9,6 +9,7 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.protocol.Deployment;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
 import java.time.Duration;
@@ -82,6 +83,37 @@ class ResultVersionTest extends SimulatedScenario {
   }
 
   @Test
+  void resultStaysOnItsVersionIfAJarWithoutItsServiceIsDeployedAgain() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ false);
+    deployVersion("v1");
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  void resultOfARetiredVersionPausesIfTheCurrentOneLacksItsService() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ false);
+    retireSecondVersionWithResultInInbox();
+
+    assertThat(waitUntilPaused("key").error()).contains("v2 made it", "v1 ran now");
+    deployVersion("v2");
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DEPLOY2-F3", message = "v2 made it")
+  void resultOfARetiredVersionPausesIfTheCurrentOneIgnoresItsName() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    retireSecondVersionWithResultInInbox();
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(readKey("key").error()).contains("v2 made it");
+  }
+
+  @Test
   void resultThatNoVersionHandlesPausesNoKey() {
     addVersion("v1", ResultVersionTest::updateFirst, null);
     addVersion("v2", ResultVersionTest::updateSecond, null);
@@ -121,6 +153,31 @@ class ResultVersionTest extends SimulatedScenario {
     assertEmits("key", "captured");
     assertThat(new String(readKey("key").values().getFirst().value(), UTF_8))
         .isEqualTo("{\"pingCount\":2,\"note\":\"added\"}");
+  }
+
+  /** The first version overrides {@code onCallResult} for other calls, and ignores holds. */
+  private void startHoldOfSecondVersion(boolean hasServiceBefore) {
+    addVersion("v1", ResultVersionTest::updateFirst, _ -> {});
+    if (!hasServiceBefore) {
+      versions.computeIfPresent(
+          "v1",
+          (version, first) ->
+              new Application(first.keyTypes(), first.outputs(), Map.of()).withVersion(version));
+    }
+    addVersion("v2", ResultVersionTest::updateSecond, ResultVersionTest::recordHold);
+    startWithFirstVersion();
+    processEvent("key", "ping");
+    deployVersion("v2");
+    processEvent("key", "hold");
+  }
+
+  private void retireSecondVersionWithResultInInbox() {
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "key"));
+    services.responder = RecordingServices::answerWithIndex;
+    pollUntil("the result is in the inbox", () -> readKey("key").inboxSize() == 1);
+    commitDeployment(deployment.rollBack());
+    commitDeployment(deployment.retireVersions(List.of("v2")));
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
   }
 
   private static void updateFirst(Context context) {
@@ -187,7 +244,8 @@ class ResultVersionTest extends SimulatedScenario {
   private void deployVersion(String version) {
     cluster.getNodes().forEach(node -> node.getApplicationStore().getStoredVersions().add(version));
     commitDeployment(deployment.withCandidate(version));
-    commitDeployment(deployment.activateCandidate("v1", List.of()));
+    String running = deployment.activeVersion().isEmpty() ? "v1" : deployment.activeVersion();
+    commitDeployment(deployment.activateCandidate(running, List.of()));
   }
 
   private void commitDeployment(Deployment next) {

@@ -122,6 +122,18 @@ abstract class SimulatedScenario {
     startCluster(this::configureNodes);
   }
 
+  /** Starts a cluster whose nodes support the formats up to {@code formatVersion}. */
+  void startClusterAtFormat(int formatVersion) {
+    startCluster(
+        () -> {
+          for (SimulatedNode node : cluster.getNodes()) {
+            node.kill();
+            node.setMaxFormatVersion(formatVersion);
+            node.start();
+          }
+        });
+  }
+
   void startCluster(Runnable nodeConfigurer) {
     application
         .addKeyType(ITEMS, new Handler())

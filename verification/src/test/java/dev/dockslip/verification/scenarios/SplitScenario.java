@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.util.stream.IntStream;
 
 /** A scenario that splits partition 0 in the middle. */
@@ -19,18 +18,6 @@ abstract class SplitScenario extends RecoveryScenario {
         .filter(key -> Placement.hashKey(key) >= firstHash && Placement.hashKey(key) <= lastHash)
         .findFirst()
         .orElseThrow();
-  }
-
-  /** Starts a cluster whose nodes support the formats up to {@code formatVersion}. */
-  void startClusterAtFormat(int formatVersion) {
-    startCluster(
-        () -> {
-          for (SimulatedNode node : cluster.getNodes()) {
-            node.kill();
-            node.setMaxFormatVersion(formatVersion);
-            node.start();
-          }
-        });
   }
 
   /** Repeats the command until the controller has the reports that it needs. */
