@@ -143,6 +143,26 @@ public final class Archive {
     return receipts;
   }
 
+  /** Records that the leader that committed {@code index} uploads to another archive. */
+  public void writeForeignIndex(long timelineId, int partition, long index) throws IOException {
+    var _ =
+        writeBody(
+            getDirectory() + getForeignIndexKind(timelineId) + Names.formatNumber(partition),
+            new ByteWriter().writeVarint(index));
+  }
+
+  /** Returns the indexes that {@link #writeForeignIndex} has stored, by partition. */
+  public Map<Integer, Long> readForeignIndexes(long timelineId) throws IOException {
+    String kind = getForeignIndexKind(timelineId);
+    Map<Integer, Long> indexes = new TreeMap<>();
+    for (long partition : listIds(kind)) {
+      indexes.put(
+          (int) partition,
+          readBody(getDirectory() + kind + Names.formatNumber(partition)).readVarint());
+    }
+    return indexes;
+  }
+
   /**
    * Each deployment has its own object, so a node that lags overwrites no later one.
    *
@@ -335,6 +355,10 @@ public final class Archive {
 
   private String getDeploymentDirectory(long timelineId) {
     return getName("", timelineId) + "/deployments/";
+  }
+
+  private static String getForeignIndexKind(long timelineId) {
+    return Names.formatNumber(timelineId) + "/foreign-indexes/";
   }
 
   private String getReceiptDirectory(long timelineId) {

@@ -87,6 +87,7 @@ public final class ArchiveVerifier {
   private void verifyTimeline(long timelineId) throws IOException {
     checkObject(() -> archive.readTimeline(timelineId));
     runCheck(() -> objectCount += archive.readReceipts(timelineId).size());
+    runCheck(() -> objectCount += archive.readForeignIndexes(timelineId).size());
     for (long sequence : archive.listDeploymentSequences(timelineId)) {
       checkObject(() -> archive.readActiveVersion(timelineId, sequence));
     }

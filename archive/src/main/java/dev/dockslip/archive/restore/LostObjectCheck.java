@@ -31,9 +31,7 @@ final class LostObjectCheck {
     }
     for (Receipt receipt : archive.readReceipts(timelineId)) {
       for (Map.Entry<Integer, Long> confirmed : receipt.archivedIndexes().entrySet()) {
-        ArchiveStream stream = archive.findLastStream(timelineId, confirmed.getKey());
-        SegmentRange last = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
-        long lastIndex = last == null ? 0 : last.lastIndex();
+        long lastIndex = findLastIndex(archive, timelineId, confirmed.getKey());
         if (lastIndex < confirmed.getValue()) {
           throw ArchiveException.forObject(
               archive.getPartitionDirectory(timelineId, confirmed.getKey()) + "*",
@@ -42,5 +40,25 @@ final class LostObjectCheck {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a partition's log has continued in another archive, as during a rolling change
+   * of {@code archive.uri}. Calls with archived intents may have relied on those uploads.
+   */
+  static boolean isBehindOtherArchive(Archive archive, long timelineId) throws IOException {
+    for (Map.Entry<Integer, Long> foreign : archive.readForeignIndexes(timelineId).entrySet()) {
+      if (findLastIndex(archive, timelineId, foreign.getKey()) < foreign.getValue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long findLastIndex(Archive archive, long timelineId, int partition)
+      throws IOException {
+    ArchiveStream stream = archive.findLastStream(timelineId, partition);
+    SegmentRange last = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
+    return last == null ? 0 : last.lastIndex();
   }
 }

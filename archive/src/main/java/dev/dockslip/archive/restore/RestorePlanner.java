@@ -96,6 +96,7 @@ public final class RestorePlanner {
         isLatestPoint
             && firstBackup.isCoveredBy(partitions)
             && !hasOmittedChild
+            && !LostObjectCheck.isBehindOtherArchive(source, timeline.id())
             && cursors.values().stream().noneMatch(StreamCursor::hasCrossedGap)
             && partitions.stream()
                 .noneMatch(partition -> partition.point().summary().areArchivedCallsSuspended());

@@ -129,6 +129,15 @@ public final class NodeArchive implements LogArchive {
   }
 
   @Override
+  public CompletableFuture<?> writeForeignIndex(long timelineId, int partition, long index) {
+    return runQuery(
+        () -> {
+          archive.writeForeignIndex(timelineId, partition, index);
+          return true;
+        });
+  }
+
+  @Override
   public void recordDeployment(Placement placement, String configuredVersion, long nowNanos) {
     deployments.tick(placement, configuredVersion, nowNanos);
   }

@@ -17,10 +17,13 @@ final class TimelineStart {
   /** A smaller correction is not worth a request. */
   private static final long TOLERANCE_MILLIS = 1_000;
 
+  /** The only upper bound that needs no clock. */
+  private static final long UNKNOWN_TIME_MILLIS = Long.MAX_VALUE;
+
   private final Archive archive;
   private final Placement placement;
   private final long startNanos;
-  private long storedTimeMillis = Long.MAX_VALUE;
+  private long storedTimeMillis = UNKNOWN_TIME_MILLIS;
 
   TimelineStart(Archive archive, Placement placement, long startNanos) {
     this.archive = archive;
@@ -28,15 +31,14 @@ final class TimelineStart {
     this.startNanos = startNanos;
   }
 
-  /** Makes sure that the archive has the timeline. Adding it needs {@code bounds}. */
+  /**
+   * Makes sure that the archive has the timeline, which stops the nodes of earlier ones. Without
+   * {@code bounds}, as on a sole survivor, its start is unknown until {@link #correctStart}.
+   */
   void addTimeline(@Nullable ClockBounds bounds) throws IOException {
-    if (bounds != null) {
-      long timeMillis = bounds.getLatestMillis(startNanos);
-      archive.addTimeline(Timeline.create(placement, timeMillis));
-      storedTimeMillis = timeMillis;
-    } else if (!archive.listTimelineIds().contains(placement.timelineId())) {
-      throw new IOException("a new timeline needs the time of a majority of the replicas' clocks");
-    }
+    long timeMillis = bounds == null ? UNKNOWN_TIME_MILLIS : bounds.getLatestMillis(startNanos);
+    archive.addTimeline(Timeline.create(placement, timeMillis));
+    storedTimeMillis = timeMillis;
   }
 
   /** Moves the stored start back, if {@code bounds} show an earlier one. */

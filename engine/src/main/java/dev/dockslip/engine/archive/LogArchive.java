@@ -53,6 +53,12 @@ public interface LogArchive {
       long timelineId, int nodeId, Map<Integer, Long> archivedIndexes);
 
   /**
+   * Stores that {@code partition}'s leader of {@code index} uploads to another location, so that a
+   * restore does not take this archive for complete.
+   */
+  CompletableFuture<?> writeForeignIndex(long timelineId, int partition, long index);
+
+  /**
    * Stores the active application version of {@code placement}, which is the node's {@code
    * configuredVersion} from a restore until the next deployment. Called at each tick.
    */

@@ -56,6 +56,9 @@ final class ReplicaArchiver implements UploadSource {
   /** The {@link LogArchive#getLocationId} at which a leader has last confirmed an upload, or 0. */
   private int confirmedLocationId;
 
+  /** The term for which {@link LogArchive#writeForeignIndex} has succeeded or is running, or 0. */
+  private long foreignTerm;
+
   private long countedIndex;
   private long tickCount;
 
@@ -155,6 +158,9 @@ final class ReplicaArchiver implements UploadSource {
   void handleNotice(PeerMessage.Archived notice) {
     if (archive != null && notice.term() == raft.getTerm() && !raft.isLeader()) {
       setProgress(notice.index(), notice.timeMillis(), notice.locationId());
+      if (notice.locationId() != archive.getLocationId()) {
+        recordForeignIndex(archive);
+      }
     }
   }
 
@@ -234,6 +240,26 @@ final class ReplicaArchiver implements UploadSource {
     isProgressConfirmed = true;
     setProgress(index, timeMillis, requireNonNull(archive).getLocationId());
     sendNotices();
+  }
+
+  /**
+   * This node's archive gets no entry of the current term while its leader has another one, so any
+   * committed index of that term shows the difference. The next notice repeats a failed write.
+   */
+  private void recordForeignIndex(LogArchive ownArchive) {
+    if (foreignTerm == raft.getTerm() || !hasCommittedInTerm()) {
+      return;
+    }
+    foreignTerm = raft.getTerm();
+    var _ =
+        ownArchive
+            .writeForeignIndex(host.placement.timelineId(), partition, raft.getCommitIndex())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    foreignTerm = 0;
+                  }
+                });
   }
 
   private boolean isUploaderCurrent() {

@@ -53,6 +53,28 @@ class ArchiveClockTest extends ArchiveScenario {
     assertThat(restoreAndCount(undoneTime)).isEqualTo(2);
   }
 
+  @Test
+  void survivorWithoutAConfirmedClockStopsTheLostMajority() throws IOException {
+    startCluster();
+    processEvent("key", "first");
+    runFor(UPLOAD_DURATION);
+    List<SimulatedNode> lostNodes = cluster.getNodes().subList(0, 2);
+    SimulatedNode survivor = cluster.getNodes().getLast();
+    lostNodes.forEach(SimulatedNode::kill);
+    survivor.setClockOffset(Duration.ofHours(1).toNanos());
+    assertThat(recoverCluster(1, 2).clockErrors()).isNotEmpty();
+    survivor.kill();
+
+    lostNodes.forEach(SimulatedNode::start);
+    var outcome = submitEvent("other", "late");
+    runFor(Duration.ofSeconds(15));
+    assertThat(outcome).isNotDone();
+
+    survivor.start();
+    waitUntilReady();
+    assertThat(restoreAndCount(processEventsOfRestoredCluster())).isEqualTo(4);
+  }
+
   /** An earlier release took a timeline's start from one clock. */
   @ParameterizedTest
   @ValueSource(ints = {1, -1})

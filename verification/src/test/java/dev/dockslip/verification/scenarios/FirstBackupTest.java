@@ -13,6 +13,7 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,30 @@ class FirstBackupTest extends ArchiveScenario {
   }
 
   @Test
+  void callsStaySuspendedWhileALeaderHasUploadedToAnotherArchive() throws IOException {
+    startCluster();
+    processEvent("key", "first hold");
+    SimulatedNode changedNode = findFollowers().getFirst();
+    changedNode.kill();
+    changedNode.setArchive(
+        new SimulatedArchive(
+            new SimulatedObjectStore(simulator, "the new store"), archive.settings()));
+    changedNode.start();
+    waitUntilReady();
+    SimulatedNode unchangedNode = findLeader();
+    transferLeadership(changedNode);
+    processEvent("key", "second hold");
+    assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
+        .isFalse();
+    assertThat(verifyArchive().problems()).isEmpty();
+
+    transferLeadership(unchangedNode);
+    runFor(UPLOAD_DURATION);
+    assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
+        .isTrue();
+  }
+
+  @Test
   void checkpointWhoseChunksWereLostIsUploadedAgain() throws IOException {
     turnArchiveOnAfterEvents(150);
     waitUntil(
@@ -104,6 +129,11 @@ class FirstBackupTest extends ArchiveScenario {
     cluster.getNodes().forEach(node -> node.setArchive(laterArchive));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void transferLeadership(SimulatedNode target) {
+    findLeader().transferLeadership(0, target);
+    waitUntil("node %s leads".formatted(target.getId()), () -> target.getLeadingTerm(0) != 0);
   }
 
   private void placeHoldAndRecover() {

@@ -14,13 +14,20 @@ public final class SimulatedObjectStore implements ObjectStore {
   private static final double MIN_LATENCY_MILLIS = 1;
 
   private final Simulator simulator;
+  private final String location;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private @Nullable String unavailablePrefix;
   private double failureProbability;
   private double maxLatencyMillis = 30;
 
   public SimulatedObjectStore(Simulator simulator) {
+    this(simulator, "the simulated store");
+  }
+
+  /** Nodes tell two stores apart by {@code location}. */
+  public SimulatedObjectStore(Simulator simulator, String location) {
     this.simulator = simulator;
+    this.location = location;
   }
 
   public void setAvailable(boolean isAvailable) {
@@ -106,7 +113,7 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public String toString() {
-    return "the simulated store";
+    return location;
   }
 
   long drawLatencyNanos() {
