@@ -11,6 +11,8 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 class FirstBackupTest extends ArchiveScenario {
   private static final Duration UPLOAD_DURATION = Duration.ofSeconds(5);
 
+  private int replicaCount = 3;
+
   FirstBackupTest() {
     paymentPolicy = paymentPolicy.withArchivedIntents();
     eventHandler =
@@ -29,6 +33,11 @@ class FirstBackupTest extends ArchiveScenario {
           var _ = context.call("hold", PAYMENTS, event);
           countAndEmit(context, event);
         };
+  }
+
+  @Override
+  ClusterConfiguration createConfiguration() {
+    return super.createConfiguration().withFoundingNodes(foundingNodeCount, replicaCount);
   }
 
   @Test
@@ -89,12 +98,7 @@ class FirstBackupTest extends ArchiveScenario {
     startCluster();
     processEvent("key", "first hold");
     SimulatedNode changedNode = findFollowers().getFirst();
-    changedNode.kill();
-    changedNode.setArchive(
-        new SimulatedArchive(
-            new SimulatedObjectStore(simulator, "the new store"), archive.settings()));
-    changedNode.start();
-    waitUntilReady();
+    restartWithNewArchive(changedNode);
     SimulatedNode unchangedNode = findLeader();
     transferLeadership(changedNode);
     processEvent("key", "second hold");
@@ -106,6 +110,23 @@ class FirstBackupTest extends ArchiveScenario {
     runFor(UPLOAD_DURATION);
     assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
         .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ARCHIVE2-F1", message = "calls resume.*to be false but was true")
+  void callsStaySuspendedIfALeaderWithoutFollowersHasUploadedToAnotherArchive() throws IOException {
+    foundingNodeCount = 2;
+    partitionCount = 2;
+    replicaCount = 1;
+    startCluster();
+    processEvent("key", "first hold");
+    int ownerId = cluster.getPlacement().findPartition("key").replicas().getFirst();
+    restartWithNewArchive(cluster.getNodes().get(ownerId - 1));
+    processEvent("key", "second hold");
+
+    assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
+        .as("calls resume")
+        .isFalse();
   }
 
   @Test
@@ -129,6 +150,15 @@ class FirstBackupTest extends ArchiveScenario {
     cluster.getNodes().forEach(node -> node.setArchive(laterArchive));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getNodes().forEach(SimulatedNode::start);
+  }
+
+  private void restartWithNewArchive(SimulatedNode node) {
+    node.kill();
+    node.setArchive(
+        new SimulatedArchive(
+            new SimulatedObjectStore(simulator, "the new store"), archive.settings()));
+    node.start();
+    waitUntilReady();
   }
 
   private void transferLeadership(SimulatedNode target) {
