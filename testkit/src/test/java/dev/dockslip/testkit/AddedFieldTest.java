@@ -9,6 +9,7 @@ import dev.dockslip.api.Context;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.StoredMap;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -291,6 +292,16 @@ class AddedFieldTest {
         .contains("could lose fields", "OldStop with the fields [gate]");
     assertThat(runtime.getState(KEYS, "key", NEW_ROUTE)).contains(route);
     assertThat(runtime.getState(KEYS, "key", NEW_CURRENT)).contains(stop);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J33", message = "could lose fields.*OldStop with the fields .gate")
+  void rebuiltNestedRecordKeepsItsAddedField() {
+    setValue(NEW_ROUTE, new NewRoute(List.of(new NewStop(1, "A", false)), Map.of()));
+
+    editStops(stops -> stops.set(0, new OldStop(stops.getFirst().id(), true)));
+
+    assertThat(readValue(NEW_ROUTE).stops()).containsExactly(new NewStop(1, "A", true));
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dockslip.api.Codec;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -253,6 +254,13 @@ class HandwrittenClassTest {
     assertThat(decodeJson(Reading.class, "{'insured':'yes'}").isInsured()).isTrue();
     assertThat(decodeJson(Reading.class, "{'insured':false}").isInsured()).isFalse();
     assertThatThrownBy(() -> decodeJson(Reading.class, "{'is_insured':'Acme'}"))
+        .isInstanceOf(JacksonException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SPELLING-F2", message = "Expecting code to raise a throwable")
+  void misspelledBooleanUnderTheNameWithoutThePrefixIsUndecodable() {
+    assertThatThrownBy(() -> decodeJson(Reading.class, "{'insured':'ture'}"))
         .isInstanceOf(JacksonException.class);
   }
 

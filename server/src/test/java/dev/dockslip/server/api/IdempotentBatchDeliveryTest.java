@@ -11,6 +11,7 @@ import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -113,6 +114,22 @@ class IdempotentBatchDeliveryTest {
 
     assertThat(deliverBatch(createLines(1500, 4))).isCompleted();
     assertThat(appliedEventsByKey.values()).allMatch(events -> events.size() == 375);
+  }
+
+  /** The Python and TypeScript clients abandon an attempt after 30 s, and start again at line 1. */
+  @Test
+  @ExpectedFailure(bugs = "CONN2-F3", message = "duration of the repeated batch")
+  void repeatOfTheLargestBatchOfOneKeyEndsWithinAnAttempt() {
+    commitLatency = Duration.ofMillis(24);
+    List<Line> lines = createLines(/* lineCount= */ 100_000, /* keyCount= */ 1);
+    assertThat(deliverBatch(lines)).isCompleted();
+    long startNanos = loop.getNanoTime();
+
+    assertThat(deliverBatch(lines)).isCompleted();
+
+    assertThat(Duration.ofNanos(loop.getNanoTime() - startNanos))
+        .as("duration of the repeated batch")
+        .isLessThan(Duration.ofSeconds(30));
   }
 
   @Test

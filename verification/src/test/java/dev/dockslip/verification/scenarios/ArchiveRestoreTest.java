@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,26 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     assertThat(readCount(receiverKey)).isEqualTo(1);
     assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J2", message = "ids of the hold.*Expected size: 1 but was: 2")
+  void resentEventPlacesOneHoldAfterARollbackOfTheStore() throws IOException {
+    paymentPolicy = paymentPolicy.withArchivedIntents();
+    startSenderAndReceiver();
+    var earlierObjects = new TreeMap<>(store.getObjects());
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+    assertThat(services.getCallIds()).hasSize(1);
+    store.getObjects().clear();
+    store.getObjects().putAll(earlierObjects);
+
+    restoreCluster(RestoreTarget.LATEST, 3);
+    producer = openProducer(ProducerSettings.named("main"));
+    processEvent(senderKey, "hold");
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getCallIds()).as("ids of the hold").hasSize(1);
   }
 
   @Test

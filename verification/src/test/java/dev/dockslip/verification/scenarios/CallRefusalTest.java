@@ -10,6 +10,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -164,6 +165,29 @@ class CallRefusalTest extends SimulatedScenario {
         .as("dead letters after the redrive")
         .isEmpty();
     assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "requests that the restored route received")
+  void asynchronousCallThatAMissingRouteHasRefusedReachesTheRestoredRoute() {
+    textPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    services.responder = _ -> createResponse(404, "no route");
+    startCluster();
+    processEvent("key", "notice");
+    runFor(Duration.ofSeconds(90));
+    int refusedCount = services.getAttempts().size();
+    assertThat(refusedCount).isPositive();
+    services.responder = _ -> createResponse(200, "sent");
+
+    for (var letter : awaitResult(client.getAdmin().listDeadLetters(10))) {
+      awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", letter.invocationId()));
+    }
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getAttempts().size() - refusedCount)
+        .as("requests that the restored route received")
+        .isOne();
   }
 
   @ParameterizedTest

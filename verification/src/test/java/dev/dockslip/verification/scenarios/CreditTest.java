@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
@@ -73,6 +74,29 @@ class CreditTest extends LoadScenario {
     waitUntil("the burst is processed", () -> burst.getPendingCount() == 0);
 
     assertThat(light.maxLatency).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LIMIT-F6", message = "latency beside the expensive burst")
+  void windowFromCheapEventsDoesNotQueueExpensiveOnesAheadOfOtherClients() {
+    startCluster(new SimulatedWorkerScheduler.Costs(FAST_RUN_NANOS, 0));
+    Load light = addLoad(/* delayMillis= */ 0, 0);
+    Load burst = addLoad(/* delayMillis= */ 0, 0);
+    burst.submitEvents(5000);
+    waitUntil("the cheap burst is processed", () -> burst.getPendingCount() == 0);
+    runFor(Duration.ofSeconds(3));
+    var costs = new SimulatedWorkerScheduler.Costs(SLOW_RUN_NANOS, 0);
+    cluster.getNodes().forEach(node -> node.setWorkerCosts(costs));
+    light.eventsPerSecond = 10;
+
+    burst.submitEvents(5000);
+    waitUntil("the expensive burst is processed", () -> burst.getPendingCount() == 0);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(light.processedCount).isPositive();
+    assertThat(light.maxLatency)
+        .as("latency beside the expensive burst")
+        .isLessThan(Duration.ofMillis(500));
   }
 
   @Test

@@ -3,8 +3,11 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,22 @@ class LateCopyTest extends RecoveryScenario {
     }
 
     assertNewerCopyStaysIntact(isSnapshot);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J17", message = "started in the same second")
+  void nodesOfTwoRecoveriesInTheSameSecondKeepRunning() {
+    startClusterAndCopy();
+    Instant recoveryTime = getTrueTime().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+    recoverSoleNode(3, recoveryTime);
+    recoverSoleNode(1, recoveryTime);
+
+    clearNodes(2);
+    setClockOffsets(Duration.ZERO);
+    startNodes(1, 2, 3);
+    runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getNodes()).allMatch(node -> node.isRunning());
   }
 
   @Test
@@ -154,6 +173,18 @@ class LateCopyTest extends RecoveryScenario {
     olderCopies = copyStorages(NodeStorage::takeSnapshot);
     processAndWait("second");
     newerCopies = copyStorages(NodeStorage::takeSnapshot);
+  }
+
+  /** Recovers one node while its clock shows {@code clockTime}, gives it an event, and stops it. */
+  private void recoverSoleNode(int nodeId, Instant clockTime) {
+    stopAllNodes();
+    Duration offset = Duration.between(getTrueTime().plusMillis(9_900), clockTime);
+    getNode(nodeId).setClockOffset(offset.toNanos());
+    startCopies(newerCopies, nodeId);
+    applyRecovery(createOperator(listStoppedNodeIds()).setClockOffset(offset));
+    assertThat(readCountWithNewClient()).isEqualTo(2);
+    processAndWait("event of node " + nodeId);
+    stopAllNodes();
   }
 
   private void recoverFromNode3(List<NodeStorage> copies) {

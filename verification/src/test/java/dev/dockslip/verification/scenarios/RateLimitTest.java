@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.scenarios.RecordingServices.Attempt;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -53,6 +54,30 @@ class RateLimitTest extends SimulatedScenario {
     processEvents(Collections.nCopies(12 * rate, key), "live");
 
     assertMostOfTheLimitIsUsed(10);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J34", message = "attempts of the distant node")
+  void nodeThatIsDistantFromTheIssuerSendsCalls() {
+    startLimitedCluster();
+    processEvents(createNames("near", 2 * ratePerSecond), "near");
+    runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(80));
+    }
+    runFor(Duration.ofSeconds(5));
+    String key =
+        createNames("key", 100).stream()
+            .filter(name -> !findLeaderOf(name).equals(findIssuer()))
+            .findFirst()
+            .orElseThrow();
+
+    processEvent(key, "distant");
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getAttempts().stream().filter(each -> each.request().equals("distant")))
+        .as("attempts of the distant node")
+        .hasSize(1);
   }
 
   @Test

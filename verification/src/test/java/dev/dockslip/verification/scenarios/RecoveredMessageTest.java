@@ -123,6 +123,25 @@ class RecoveredMessageTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "N5", message = "messages of the timer.*expected: 1.*but was: 2")
+  void timerThatFiresAgainReachesAnIntactReceiverOnce() {
+    String receiverKey = findKeyOnNode(4);
+    eventHandler = (context, _) -> context.timers().set("reminder", Duration.ofSeconds(10));
+    timerHandler = (context, _) -> context.send(ITEMS, receiverKey, "reminder");
+    sendMessage("set timer");
+    eventHandler = SimulatedScenario::countAndEmit;
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    pollUntil("the message arrives", () -> readCount(receiverKey) == 1);
+
+    restoreNodes(copies, 1, 2, 3);
+    enableCalls();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(readKey(senderKey).timers()).isEmpty();
+    assertThat(readCount(receiverKey)).as("messages of the timer").isEqualTo(1);
+  }
+
+  @Test
   void receiverLogsTheMessagesThatItLost() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");

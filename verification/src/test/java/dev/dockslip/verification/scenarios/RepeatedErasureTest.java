@@ -14,6 +14,7 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,6 +64,26 @@ final class RepeatedErasureTest extends ErasureScenario {
     processEvents(keys, "new");
     runFor(Duration.ofSeconds(5));
     keys.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(1));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J8", message = "count of the erased key.*expected: 0.*but was: 1")
+  void messageThatPrecededAnErasureDoesNotCreateTheKeyAgain() throws IOException {
+    eventHandler = (context, _) -> context.timers().set("reminder", Duration.ofSeconds(5));
+    timerHandler = (context, _) -> context.send(ITEMS, KEY, MARKER);
+    startCluster();
+    processEvent("sender", "set timer");
+    eventHandler = SimulatedScenario::countAndEmit;
+    Instant cutTime = waitForCutTime();
+    pollUntil("the message arrives", () -> readCount(KEY) == 1);
+    eraseKey();
+    runFor(UPLOAD_DURATION);
+
+    restoreState(cutTime);
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(readKey("sender").timers()).isEmpty();
+    assertThat(readCount(KEY)).as("count of the erased key").isZero();
   }
 
   @Test

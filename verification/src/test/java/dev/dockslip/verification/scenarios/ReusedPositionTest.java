@@ -8,6 +8,8 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,29 @@ class ReusedPositionTest extends SimulatedScenario {
     var next = second.trySubmit(Submission.of(ITEMS, key, "next").withPosition(2)).orElseThrow();
     assertThat(awaitResult(next).status()).isEqualTo(Outcome.Status.PROCESSED);
     assertThat(readCount(key)).isEqualTo(key.equals("key-1") ? 2 : 1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONN2-F7", message = "expected: CONFLICT.*but was: PROCESSED")
+  void anotherEventInAnotherPartitionIsAConflictAfterACrash() {
+    partitionCount = 4;
+    startCluster();
+    int usedPartition = cluster.getPlacement().findPartition("key-1").id();
+    String otherKey =
+        createNames("key-", KEY_COUNT).stream()
+            .filter(key -> cluster.getPlacement().findPartition(key).id() != usedPartition)
+            .findFirst()
+            .orElseThrow();
+    SimulatedClient process = new SimulatedClient(cluster, "crashing");
+    awaitResult(submitPosition(awaitResult(connectClient(process).openProducerAsync(SETTINGS)), 1));
+    process.kill();
+    Producer successor = openProducer(SETTINGS);
+    assertThat(successor.getResumePosition()).isZero();
+
+    var outcome =
+        successor.trySubmit(Submission.of(ITEMS, otherKey, "other").withPosition(1)).orElseThrow();
+
+    assertThat(awaitResult(outcome).status()).isEqualTo(Outcome.Status.CONFLICT);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,17 +59,30 @@ class SaturatedHandoverTest extends LoadScenario {
   @ParameterizedTest
   @ValueSource(ints = {200, 300})
   void learnerOfASaturatedPartitionIsPromoted(int checkpointMillis) {
-    joiningNodeCount = 1;
-    Load load = startSaturatedCluster();
-    setCheckpointDelay(cluster.getNodes().getLast(), Duration.ofMillis(checkpointMillis));
-    int leavingId = cluster.findNewestPlacement().partitions().getFirst().replicas().getLast();
+    assertMoveEnds(Duration.ofMillis(checkpointMillis));
+  }
 
-    awaitResult(client.getClusterAdmin().setMemberState(leavingId, MemberState.DRAINING));
+  @Test
+  @ExpectedFailure(bugs = "J36", message = "timeout after .* has no replica")
+  void moveOfASaturatedPartitionToATargetWithSlowCheckpointsEnds() {
+    assertMoveEnds(CHECKPOINT_DELAY.multipliedBy(3));
+  }
 
-    waitUntilWithinLimit(
-        "node " + leavingId + " has no replica",
-        () -> cluster.findNewestPlacement().listGroups(leavingId).isEmpty());
-    assertEveryInputIsProcessed(load);
+  @Test
+  @ExpectedFailure(bugs = "J36", message = "time until the split has started")
+  void splitOfASaturatedPartitionStartsAlthoughAReplicaLags() {
+    startSaturatedCluster();
+    setCheckpointDelay(findFollowers().getFirst(), CHECKPOINT_DELAY.multipliedBy(16));
+    runFor(Duration.ofSeconds(10));
+
+    pollUntil(
+        "the split has started",
+        () ->
+            awaitResult(
+                client
+                    .getClusterAdmin()
+                    .startSplit(SplitScenario.MIDDLE_HASH)
+                    .handle((_, failure) -> failure == null)));
   }
 
   @ParameterizedTest
@@ -116,6 +130,20 @@ class SaturatedHandoverTest extends LoadScenario {
 
     assertThat(findLeader()).isNotEqualTo(preferred);
     assertThat(load.maxLatency).isBetween(Duration.ofNanos(1), Duration.ofMillis(100));
+  }
+
+  private void assertMoveEnds(Duration targetCheckpointDelay) {
+    joiningNodeCount = 1;
+    Load load = startSaturatedCluster();
+    setCheckpointDelay(cluster.getNodes().getLast(), targetCheckpointDelay);
+    int leavingId = cluster.findNewestPlacement().partitions().getFirst().replicas().getLast();
+
+    awaitResult(client.getClusterAdmin().setMemberState(leavingId, MemberState.DRAINING));
+
+    waitUntilWithinLimit(
+        "node " + leavingId + " has no replica",
+        () -> cluster.findNewestPlacement().listGroups(leavingId).isEmpty());
+    assertEveryInputIsProcessed(load);
   }
 
   private Load startSaturatedCluster() {

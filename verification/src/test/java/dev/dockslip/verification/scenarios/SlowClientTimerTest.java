@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,32 @@ class SlowClientTimerTest extends SimulatedScenario {
 
     assertThat(consumer.getEmitCount()).isEqualTo(TIMER_COUNT);
     assertThat(maxLatenessMillis).as("lateness in ms").isLessThan(5000);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J6", message = "firings ahead of the input.*not to contain")
+  void inputOfAClientThatIsSilentForAMinuteLeavesTheFiringIncomplete() {
+    eventHandler = (context, _) -> context.timers().set("check-in", Duration.ofSeconds(80));
+    timerHandler =
+        (context, timer) ->
+            context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
+    startCluster();
+    ProducerSettings settings =
+        ProducerSettings.anonymous().withDeliveryTimeout(Duration.ofMinutes(5));
+    Producer silentProducer =
+        awaitResult(
+            connectClient(new SimulatedClient(cluster, "silent")).openProducerAsync(settings));
+    processEvent("key", "arm");
+    runFor(Duration.ofSeconds(1));
+
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink("silent", node.getHost()));
+    var outcome = silentProducer.submit(Submission.of(ITEMS, "key", "postpone"));
+    waitUntil("the timer fires", () -> consumer.getEmitCount() > 0);
+
+    assertThat(outcome).isNotDone();
+    assertThat(consumer.getEmits("key"))
+        .as("firings ahead of the input")
+        .doesNotContain("complete");
   }
 
   private Producer startClientAndTimers() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.replication.CpuSample;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.LeaseMonitor;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -245,6 +246,27 @@ class SlowNodeTest extends LoadScenario {
     node.setWorkerCosts(new SimulatedWorkerScheduler.Costs(0, 0));
     node.repeatCpuSample(new CpuSample(0, 0));
     waitUntil("the node has all its partitions", () -> countLedPartitions(node) == 4);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J10", message = "partitions of the starved node")
+  void starvedNodeShedsToItsIdlePeerWhileTheThirdNodeIsDown() {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode node = findLeader();
+    SimulatedNode idlePeer = findFollowers().getFirst();
+    findFollowers().getLast().losePower();
+    runFor(MAX_HANDOVER_DURATION);
+    long initialCount = countLedPartitions(node);
+
+    idlePeer.repeatCpuSample(new CpuSample(60, 0));
+    node.repeatCpuSample(new CpuSample(0, 50));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5));
+    runFor(MAX_HANDOVER_DURATION.multipliedBy(3));
+
+    assertThat(countLedPartitions(node))
+        .as("partitions of the starved node")
+        .isLessThan(initialCount);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
@@ -59,6 +60,26 @@ class SupersededNodeTest extends ArchiveScenario {
     assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRunning);
     assertThat(readCount("key")).isOne();
     assertThat(node.listWaitReasons()).anyMatch(reason -> reason.contains("a copy is kept"));
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J1", message = "input of the old cluster.*not to be done")
+  void oldClusterThatCannotReachTheArchiveAcknowledgesNoInput() throws IOException {
+    startCluster();
+    runFor(SETTLE_DURATION);
+    long timelineId = savePlan(RestoreTarget.LATEST).timelineId();
+    // The first upload of the restored cluster, which this one never reads.
+    getArchive()
+        .addTimeline(
+            Timeline.create(
+                cluster.getPlacement().withTimelineId(timelineId), getTrueTime().toEpochMilli()));
+    store.setAvailable(false);
+    runFor(Duration.ofMinutes(1));
+
+    CompletableFuture<Outcome> outcome = submitEvent("key", "refused");
+    runFor(SETTLE_DURATION);
+
+    assertThat(outcome).as("input of the old cluster").isNotDone();
   }
 
   @Test

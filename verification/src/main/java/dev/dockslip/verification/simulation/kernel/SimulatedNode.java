@@ -72,6 +72,7 @@ public final class SimulatedNode {
   private SimulatedWorkerScheduler.Costs workerCosts = SimulatedWorkerScheduler.Costs.NONE;
   private long stateStoreStalledUntilNanos;
   private long stateStoreDelayNanos;
+  private long stateReadsStalledUntilNanos;
   private final Set<Shortage> shortages = EnumSet.noneOf(Shortage.class);
   private Predicate<Throwable> expectedFailure = _ -> false;
 
@@ -191,6 +192,11 @@ public final class SimulatedNode {
   /** Like {@link #stallDisk}, but delays only checkpoints and the steps of snapshots. */
   public void stallStateStore(long durationNanos) {
     stateStoreStalledUntilNanos = simulator.getNowNanos() + durationNanos;
+  }
+
+  /** Like {@link #stallDisk}, but delays only the reads of the scan threads. */
+  public void stallStateReads(long durationNanos) {
+    stateReadsStalledUntilNanos = simulator.getNowNanos() + durationNanos;
   }
 
   /**
@@ -419,7 +425,7 @@ public final class SimulatedNode {
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             process.createThreadPool(this::drawStateStoreLatencyNanos),
-            diskExecutor,
+            process.createThreadPool(this::drawStateReadLatencyNanos),
             new SimulatedWorkerScheduler(
                 simulator,
                 process,
@@ -506,6 +512,11 @@ public final class SimulatedNode {
   private long drawStateStoreLatencyNanos() {
     return Math.max(0, stateStoreStalledUntilNanos - simulator.getNowNanos())
         + stateStoreDelayNanos
+        + drawDiskLatencyNanos();
+  }
+
+  private long drawStateReadLatencyNanos() {
+    return Math.max(0, stateReadsStalledUntilNanos - simulator.getNowNanos())
         + drawDiskLatencyNanos();
   }
 
