@@ -126,8 +126,11 @@ final class CallAttemptRows {
   /**
    * Marks {@code call} as at-most-once and as inherited, where those apply. A call with a marker
    * stays at-most-once under an application version whose policy differs.
+   *
+   * @param clearCallback runs in each entry that clears the call's marker
    */
-  void configureCall(long sequence, StoredCall storedCall, PendingCall call) {
+  void configureCall(
+      long sequence, StoredCall storedCall, PendingCall call, Runnable clearCallback) {
     Application.ServiceBinding current =
         context.application().services().get(storedCall.request().service());
     call.requiresArchivedIntent =
@@ -135,7 +138,7 @@ final class CallAttemptRows {
             || (current != null && current.policy().requiresArchivedIntents());
     byte[] marker = findInheritedMarker(sequence);
     if (marker != null || isAtMostOnce(storedCall)) {
-      call.markAtMostOnce(new Marker(createMarkerKey(sequence)));
+      call.markAtMostOnce(new Marker(createMarkerKey(sequence), clearCallback));
     }
     RetryState state = retryStates.remove(sequence);
     boolean mayHaveAttempt =
@@ -199,9 +202,11 @@ final class CallAttemptRows {
 
   private final class Marker implements AttemptMarker {
     private final byte[] key;
+    private final Runnable clearCallback;
 
-    Marker(byte[] key) {
+    Marker(byte[] key, Runnable clearCallback) {
       this.key = key;
+      this.clearCallback = clearCallback;
     }
 
     @Override
@@ -211,7 +216,12 @@ final class CallAttemptRows {
 
     @Override
     public void clear() {
-      context.host().post(() -> journal.put(key, encodeMarker(/* isSet= */ false)));
+      context.host().post(this::clearMarker);
+    }
+
+    private void clearMarker() {
+      journal.put(key, encodeMarker(/* isSet= */ false));
+      clearCallback.run();
     }
 
     private void commitMarker(Runnable callback) {

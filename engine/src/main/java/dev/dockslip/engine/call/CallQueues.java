@@ -488,6 +488,16 @@ public final class CallQueues {
       }
     }
 
+    /** A later leader takes a call with a cleared marker and no stored attempt for unsent. */
+    private void saveFirstAttempt() {
+      if (storedAttemptCount == 0
+          && pendingCall.getAttemptCount() > 0
+          && equals(activeCalls.get(sequence))) {
+        completeRow();
+        storeAttempts();
+      }
+    }
+
     private void storeAttempts() {
       StoredCall.Attempts attempts = getAttempts();
       hasUnstoredRetryTime = false;
@@ -511,7 +521,7 @@ public final class CallQueues {
               call.deadline(),
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
-      table.getAttemptRows().configureCall(sequence, call, newCall);
+      table.getAttemptRows().configureCall(sequence, call, newCall, this::saveFirstAttempt);
       newCall.setFirstFailureCallback(() -> host.post(this::evictIfNeeded));
       newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {

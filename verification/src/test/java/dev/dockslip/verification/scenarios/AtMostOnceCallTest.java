@@ -76,6 +76,24 @@ class AtMostOnceCallTest extends SimulatedScenario {
   }
 
   @Test
+  void windowOfAnAttemptedCallDoesNotRestartAfterAFailover() {
+    Duration window = Duration.ofSeconds(10);
+    textPolicy =
+        textPolicy
+            .withTimeout(Duration.ofSeconds(1))
+            .withMaxProcessingTime(Duration.ofSeconds(1))
+            .withIdempotencyWindow(window);
+    services.responder = _ -> AttemptResult.classifyHttpResponse(429, new byte[0], 1_000);
+    startCall();
+    runFor(Duration.ofMillis(100));
+
+    restartAllNodes(window);
+    runFor(window);
+
+    assertThat(services.getAttempts()).hasSize(1);
+  }
+
+  @Test
   void failoverLeavesOnlyTheFirstOfTheWaitingCallsUnknown() {
     List<String> keys = queueRateLimitedCalls();
 
