@@ -29,7 +29,7 @@ final class RangeExport {
 
   /**
    * The memory for the keys of changed rows at which a copy starts again, per row of a page. That
-   * is 48 MiB by default.
+   * is 48 MiB by default, which concurrent copies share.
    */
   private static final long MAX_CHANGE_BYTES_PER_PAGE_ROW = 96 << 10;
 
@@ -50,6 +50,7 @@ final class RangeExport {
   private final BatchSender sender;
   private SplitMessage.Attempt attempt = SplitMessage.Attempt.NONE;
   private long batchCount;
+  private long maxChangeBytes;
 
   /** Null until the child has deleted the rows of earlier attempts. */
   private @Nullable RangeReader reader;
@@ -83,7 +84,23 @@ final class RangeExport {
     this.lastHash = lastHash;
     sender = new BatchSender(host);
     drainDeadlineNanos = host.getNanoTime();
+    updateMemoryLimit(host.getPlacement());
     startAttempt();
+  }
+
+  /** Divides the memory for changed rows by the copies that each of the child's nodes may lead. */
+  void updateMemoryLimit(Placement placement) {
+    long pendingCount = 1;
+    for (int nodeId : child.replicas()) {
+      pendingCount =
+          Math.max(
+              pendingCount,
+              placement.listGroups(nodeId).stream().filter(Placement.Partition::isPending).count());
+    }
+    maxChangeBytes =
+        MAX_CHANGE_BYTES_PER_PAGE_ROW
+            * host.getLimits().pageRowCount()
+            / Math.ceilDiv(pendingCount, child.replicas().size());
   }
 
   void handleProgress(int nodeId, SplitMessage.Progress progress) {
@@ -121,9 +138,7 @@ final class RangeExport {
       return false;
     }
     // A new attempt also makes the child's running replicas delete their outdated rows.
-    if (current.getChangeMemoryBytes()
-            > MAX_CHANGE_BYTES_PER_PAGE_ROW * host.getLimits().pageRowCount()
-        || sender.delaysPurge()) {
+    if (current.getChangeMemoryBytes() > maxChangeBytes || sender.delaysPurge()) {
       startAttempt();
       return false;
     }

@@ -224,6 +224,8 @@ public final class Splits {
     }
     if (export == null && !children.isEmpty()) {
       export = new RangeExport(host, journal, rows, children.getFirst(), lineage.getLastOwnHash());
+    } else if (export != null) {
+      export.updateMemoryLimit(placement);
     }
   }
 

@@ -14,7 +14,6 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.storage.state.RowCache;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,80 +100,5 @@ final class RangeImportTest {
     assertThat(journal.getOpenEntryBytes()).isLessThan(2L * EngineLimits.DEFAULT.fullEntryBytes());
     var _ = journal.sealEntry();
     journal.onEntryCommitted(++committedIndex);
-  }
-
-  private static final class IdleHost implements SplitHost {
-    @Override
-    public int getPartitionId() {
-      return 1;
-    }
-
-    @Override
-    public long getTerm() {
-      return 1;
-    }
-
-    @Override
-    public Placement getPlacement() {
-      return new LeaderFixture().createPlacement();
-    }
-
-    @Override
-    public EngineLimits getLimits() {
-      return EngineLimits.DEFAULT;
-    }
-
-    @Override
-    public Duration getErasureDeadline() {
-      return null;
-    }
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public long getTimeMillis() {
-      return 0;
-    }
-
-    @Override
-    public long getCommittedIndex() {
-      return 0;
-    }
-
-    @Override
-    public long getIndexOnAllVoters() {
-      return 0;
-    }
-
-    @Override
-    public boolean hasShortage() {
-      return false;
-    }
-
-    @Override
-    public void setCleanupIndex(long index) {}
-
-    @Override
-    public void setMissingKeys(boolean isMissingKeys) {}
-
-    @Override
-    public void sendMessage(int nodeId, SplitMessage message) {}
-
-    @Override
-    public boolean drainCalls() {
-      return true;
-    }
-
-    @Override
-    public void resumeCalls() {}
-
-    @Override
-    public void finishServing() {}
-
-    @Override
-    public void restart() {}
   }
 }
