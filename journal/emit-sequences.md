@@ -17,7 +17,7 @@ A consumer with a store noticed lost emits only on partitions that still existed
 The offset makes the first new sequence about `recoveryId * 2^21`, like invocation ids. A first idea, adding that constant to the position, can go backward when a second restore returns to a much earlier cut.
 The first leader after the recovery stores the id in the stream's row even if it appends nothing, and later leaders keep its offset. An output without emits also takes the current range, since a child can reuse the id of an undone one.
 
-Cursors show sequences too, because users may build one from an emit. The client converts at the protocol's edge, and also accepts the position that an earlier client has stored. Only a peek without a history id is converted by the leader.
+Cursors show sequences too, because users may build one from an emit. The client converts at the protocol's edge, and also accepts the position that an earlier client has stored. Only a peek without a history id is converted by the leader. The client marks it, because an earlier client sends a position there.
 
 An id with an offset has 31 random bits instead of 62. Two ids are compared only at one position of one range.
 
@@ -33,6 +33,7 @@ An id with an offset has 31 random bits instead of 62. Two ids are compared only
 | **Claim the missing ids in the store** | Works with every existing store. It leaves rows at sequence 0 |
 
 Children get consecutive ids, and each partition has at most one pending child. So the check goes on for as many ids as there are partitions, and at least 16, after the last one that was claimed.
+It repeats that from the id that a split gets after a recovery has left out a partition.
 It claims with epoch 0, which fences nobody. Only for an id that was claimed before, and that the parents do not know either, it claims with the timeline's first epoch to read the sequence.
 
 A store that keeps no cursor for a partition without emits, like a Kafka sink's, can hide a child behind more than that many undone children without emits.

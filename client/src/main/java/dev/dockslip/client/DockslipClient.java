@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -253,17 +254,28 @@ public final class DockslipClient implements AutoCloseable {
     router.checkPartition(partition);
     Ranges.checkRange("afterSequence", afterSequence, 0L, Long.MAX_VALUE);
     Ranges.checkRange("maxWait", maxWait, Duration.ZERO, MAX_WAIT);
-    return router
-        .pollEmits(
-            new Request.PeekEmits(
-                partition,
-                output.name(),
-                EmitSequences.toPosition(afterSequence, previousPage.historyId()),
-                previousPage.historyId(),
-                maxWait.toMillis()),
-            Response.PeekedEmits.class,
-            maxWait)
-        .thenApply(page -> EmitPage.decodePage(partition, page, output.codec()));
+    long position = EmitSequences.toPosition(afterSequence, previousPage.historyId());
+    LongFunction<CompletableFuture<EmitPage<T>>> reader =
+        historyId ->
+            router
+                .pollEmits(
+                    new Request.PeekEmits(
+                        partition, output.name(), position, historyId, maxWait.toMillis()),
+                    Response.PeekedEmits.class,
+                    maxWait)
+                .thenApply(page -> EmitPage.decodePage(partition, page, output.codec()));
+    if (previousPage.historyId() != 0 || afterSequence == 0 || afterSequence == Long.MAX_VALUE) {
+      return reader.apply(previousPage.historyId());
+    }
+    // Only a node of format 4 refuses this id, and its sequences are positions.
+    return reader
+        .apply(Request.PeekEmits.SEQUENCE_HISTORY_ID)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof DockslipException refusal
+                        && refusal.getReason() == DockslipException.Reason.CONFLICT
+                    ? reader.apply(0)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Passes the previews of all keys to {@code listener}, on the event loop. */

@@ -77,23 +77,38 @@ final class UndoneSplitCheck {
 
   /**
    * Lists the ids outside {@code placement} that an instance has claimed. Epoch 0 fences nobody.
-   * Children get consecutive ids, and each partition has at most one that is not visible yet.
+   * Children get consecutive ids, and each partition has at most one that is not visible yet. The
+   * exception is the first split after a recovery that has left out a partition, which skips the
+   * ids that the remaining partitions can have.
    */
   private static List<Integer> listClaimedIds(CursorStore store, Placement placement)
       throws Exception {
     List<Integer> ids = new ArrayList<>();
     int lastId =
         placement.partitions().stream().mapToInt(Placement.Partition::id).max().orElseThrow();
-    for (int id = 0;
-        id <= lastId + Math.max(MIN_ID_GAP, placement.partitions().size() + ids.size());
-        id++) {
+    int endId = addClaimedIds(store, placement, /* firstId= */ 0, lastId, ids);
+    int idAfterSkip = lastId + 1 + Placement.MAX_PARTITION_COUNT - placement.partitions().size();
+    addClaimedIds(store, placement, Math.max(endId, idAfterSkip), idAfterSkip - 1, ids);
+    return ids;
+  }
+
+  /**
+   * Adds the claimed ids from {@code firstId} on to {@code ids}, until a gap follows both {@code
+   * lastKnownId} and the last of them. Returns the first id that it has not tried.
+   */
+  private static int addClaimedIds(
+      CursorStore store, Placement placement, int firstId, int lastKnownId, List<Integer> ids)
+      throws Exception {
+    int lastId = lastKnownId;
+    int id = firstId;
+    for (; id <= lastId + Math.max(MIN_ID_GAP, placement.partitions().size() + ids.size()); id++) {
       if (placement.findPartitionById(id) == null
           && !readSequence(store, id, /* epoch= */ 0).equals(OptionalLong.of(0))) {
         ids.add(id);
         lastId = Math.max(lastId, id);
       }
     }
-    return ids;
+    return id;
   }
 
   /**

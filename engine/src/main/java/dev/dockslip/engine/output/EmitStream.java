@@ -94,10 +94,13 @@ public final class EmitStream {
    * Loads a stream.
    *
    * @param randomId makes the {@link StreamHistory} id of the emits that this instance appends
+   * @param splitRecoveryId the cluster's latest when a split created the partition, or 0. Its
+   *     parent may not have taken part in that recovery
    */
   EmitStream(
       String name,
       long randomId,
+      int splitRecoveryId,
       List<String> declaredSubscribers,
       Journal journal,
       EngineLimits limits,
@@ -130,7 +133,9 @@ public final class EmitStream {
                 randomId,
                 history.getId(lastSequence + 1),
                 lastSequence,
-                isFirstSinceRecovery || lastSequence == 0 ? journal.getHeader().recoveryId : 0);
+                isFirstSinceRecovery || lastSequence == 0
+                    ? Math.max(journal.getHeader().recoveryId, splitRecoveryId)
+                    : 0);
     if (isFirstSinceRecovery) {
       // The row keeps the new range for later leaders, even if this one appends nothing.
       history.assignId(lastSequence + 1, ownHistoryId);

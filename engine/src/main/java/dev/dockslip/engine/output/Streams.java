@@ -60,8 +60,16 @@ public final class Streams implements EmitStream.Listener {
   }
 
   private EmitStream loadStream(String name, long historyId, List<String> subscribers) {
+    Placement.Origin origin = context.placement().getGroup(context.partition()).origin();
     EmitStream stream =
-        new EmitStream(name, historyId, subscribers, context.journal(), context.limits(), this);
+        new EmitStream(
+            name,
+            historyId,
+            origin == null ? 0 : origin.recoveryId(),
+            subscribers,
+            context.journal(),
+            context.limits(),
+            this);
     untrimmedStreams.add(stream); // An earlier leader may have stopped between two pages.
     return stream;
   }

@@ -120,13 +120,7 @@ public final class Subscriptions {
 
   public void peekEmits(Caller caller, Request.PeekEmits request, KeyReadReserve reserve) {
     EmitStream output = streams.getOutput(request.output());
-    if (request.historyId() != StreamHistory.NO_ID) {
-      output.checkCursor(request.afterSequence(), request.historyId());
-    }
-    long afterPosition =
-        request.historyId() == StreamHistory.NO_ID
-            ? output.findPosition(request.afterSequence())
-            : request.afterSequence();
+    long afterPosition = resolvePosition(output, request);
     if (waitingPeeks.size() >= MAX_WAITING_PEEK_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
@@ -173,6 +167,19 @@ public final class Subscriptions {
   public void answerWaitingFetches() {
     waitingFetches.values().removeIf(this::answerIfReady);
     waitingPeeks.removeIf(this::answerIfReady);
+  }
+
+  /** Returns the position after which {@code request} reads. */
+  private static long resolvePosition(EmitStream output, Request.PeekEmits request) {
+    long number = request.afterSequence();
+    if (request.historyId() == Request.PeekEmits.SEQUENCE_HISTORY_ID) {
+      return output.findPosition(number);
+    }
+    if (request.historyId() == StreamHistory.NO_ID) {
+      return number <= output.getCommittedSequence() ? number : output.findPosition(number);
+    }
+    output.checkCursor(number, request.historyId());
+    return number;
   }
 
   private void checkSubscriptionLimits(String output) {

@@ -161,7 +161,13 @@ class EmitStreamTest implements EmitStream.Listener {
 
   private EmitStream loadStream(String... subscribers) {
     return new EmitStream(
-        "output", ++historyId, List.of(subscribers), journal, EngineLimits.DEFAULT, this);
+        "output",
+        ++historyId,
+        /* splitRecoveryId= */ 0,
+        List.of(subscribers),
+        journal,
+        EngineLimits.DEFAULT,
+        this);
   }
 
   /** Each emit carries its expected sequence as its invocation id. */

@@ -664,11 +664,15 @@ public sealed interface Request extends Message {
    * Like {@link Fetch}, but without a subscription, so it neither keeps nor releases emits. {@code
    * afterSequence} is clamped to the emits that are kept. Answered by {@link Response.PeekedEmits}.
    *
-   * @param historyId 0 to accept {@code afterSequence} in any history
+   * @param historyId 0 to accept {@code afterSequence} in any history: as a position if the output
+   *     has that, and else as a sequence. {@link #SEQUENCE_HISTORY_ID} always makes it a sequence
    */
   record PeekEmits(
       int partition, String output, long afterSequence, long historyId, long maxWaitMillis)
-      implements ToPartition {}
+      implements ToPartition {
+    /** No emit has this id. A node of format 4 refuses it with {@code CONFLICT}. */
+    public static final long SEQUENCE_HISTORY_ID = -1;
+  }
 
   /**
    * Advances the subscription's cursor, so that emits up to {@code sequence} can be deleted.

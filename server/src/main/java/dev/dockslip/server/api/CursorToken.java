@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -70,7 +71,7 @@ final class CursorToken {
    */
   SortedMap<Integer, Position> decodePositions(String token) {
     SortedMap<Integer, Position> positions = new TreeMap<>();
-    long timelineId = Placement.FOUNDING_TIMELINE_ID;
+    OptionalLong timelineId = OptionalLong.empty();
     try {
       ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(token));
       long version = reader.readVarint();
@@ -80,7 +81,7 @@ final class CursorToken {
               (int) reader.readVarint(),
               new Position(readCursor(reader), version == 1 ? 0 : reader.readVarintAsInt()));
         }
-        timelineId = reader.hasRemaining() ? reader.readLong() : timelineId;
+        timelineId = reader.hasRemaining() ? OptionalLong.of(reader.readLong()) : timelineId;
       }
     } catch (IllegalArgumentException | MalformedDataException exception) {
       throw new IllegalArgumentException(
@@ -90,8 +91,10 @@ final class CursorToken {
       throw new IllegalArgumentException(
           "the cursor was not issued for this cluster, output and subscription");
     }
-    if (timelineId < placement.timelineId()) {
-      removeUndoneSplits(positions, Placement.getRecoveryId(timelineId));
+    // A token of format 4 names no timeline. It can be from any, including the current one.
+    if (timelineId.orElse(Placement.FOUNDING_TIMELINE_ID) < placement.timelineId()) {
+      removeUndoneSplits(
+          positions, Placement.getRecoveryId(timelineId.orElse(placement.timelineId())));
     }
     for (int partition : positions.keySet()) {
       if (placement.findPartitionById(partition) == null) {

@@ -8,6 +8,8 @@ import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,6 +59,29 @@ final class CursorTokenTest {
   }
 
   @Test
+  void cursorWithoutATimelineKeepsExcludingAChild() {
+    Placement split =
+        RESTORED.addPartitions(
+            List.of(
+                new Placement.Partition(1, 1L << 62, List.of(1))
+                    .withOrigin(new Placement.Origin(0, RECOVERY_ID, /* pending= */ false))));
+    var positions =
+        new TreeMap<>(
+            Map.of(0, new CursorToken.Position(new Cursor(1, 5, 7), /* lastChildId= */ 1)));
+    String text = removeTimeline(createToken(split).encodePositions(positions));
+
+    assertThat(createToken(split).decodePositions(text)).isEqualTo(positions);
+  }
+
+  @Test
+  void undoneChildOfACursorWithoutATimelineIsAConflict() {
+    assertRefused(
+        RESTORED,
+        removeTimeline(encodeToken(FOUNDED, /* childSequence= */ 3)),
+        ProblemType.CONFLICT);
+  }
+
+  @Test
   void cursorKeepsASequenceOfARestoresRange() {
     long historyId =
         EmitSequences.createHistoryId(
@@ -67,6 +92,12 @@ final class CursorTokenTest {
     CursorToken token = createToken(RESTORED);
 
     assertThat(token.decodePositions(token.encodePositions(positions))).isEqualTo(positions);
+  }
+
+  /** Returns {@code text} as a node of format 4 encodes it. */
+  private static String removeTimeline(String text) {
+    byte[] bytes = Base64.getUrlDecoder().decode(text);
+    return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(bytes, bytes.length - Long.BYTES));
   }
 
   private static void assertRefused(Placement placement, String text, ProblemType expectedType) {

@@ -80,6 +80,21 @@ class BackupFormatTest {
     }
   }
 
+  /** Whether {@code backup verify} passes under that deadline depends on the fixture's age. */
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void restoresAStoredBackupUnderItsErasureDeadline(Path fixture) throws IOException {
+    try (LocalCluster cluster =
+        extractFixture(fixture, "archive")
+            .setting("erasure.deadline", BackupFixture.ERASURE_DEADLINE)
+            .create()) {
+      runCommand("restore", "--config", cluster.getNode(1).getConfigurationFile()).expectSuccess();
+      cluster.start();
+      checkContents(cluster);
+      checkJournals(cluster);
+    }
+  }
+
   private LocalClusterBuilder extractFixture(Path fixture, String... names) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
       for (String name : names) {
@@ -106,13 +121,13 @@ class BackupFormatTest {
       }
       assertThat(awaitResult(client.getStateReader().readValue(SHIPMENTS, ERASED_KEY, SHIPMENT)))
           .isEmpty();
+      assertThat(countJournalRecords(client, ERASED_KEY)).isZero();
     }
   }
 
   private static void checkJournals(LocalCluster cluster) {
     try (DockslipClient client = DockslipClient.connect(cluster.getClientAddresses())) {
       KEYS.forEach(key -> assertThat(countJournalRecords(client, key)).as(key).isEqualTo(2));
-      assertThat(countJournalRecords(client, ERASED_KEY)).isZero();
     }
   }
 

@@ -11,6 +11,8 @@ import dev.dockslip.client.Emitted;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -97,6 +99,27 @@ final class RestoredOutputTest extends KeySetScenario {
     awaitResult(openManualConsumer().acknowledgeEmits(0, batch.getNextCursor()));
     assertThat(awaitResult(openManualConsumer().claimPartition(0)).sequence())
         .isEqualTo(second.sequence());
+  }
+
+  @Test
+  void peeksAfterALostSequenceAndAfterAnEqualPositionBothContinue() {
+    restoreState(startWithKeptEmit());
+    processEvents(List.of(KEPT_KEY, KEPT_KEY), "new");
+
+    // A client of format 4 counts positions.
+    Response.PeekedEmits page =
+        new RawConnection(cluster, cluster.findLeader(0).orElseThrow())
+            .exchangeRequest(
+                new Request.PeekEmits(
+                    0,
+                    LOG.name(),
+                    /* afterSequence= */ 2,
+                    /* historyId= */ 0,
+                    /* maxWaitMillis= */ 0),
+                Response.PeekedEmits.class);
+
+    assertThat(page.previousSequence()).isEqualTo(2);
+    assertThat(readSequences(/* partition= */ 0, /* afterSequence= */ 2)).hasSize(2);
   }
 
   @Test
