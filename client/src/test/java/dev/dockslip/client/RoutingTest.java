@@ -266,6 +266,19 @@ class RoutingTest {
   }
 
   @Test
+  void repeatsAPeekWithoutTheHistoryIdThatANodeOfFormat4Refuses() {
+    var page = client.peekEmits(ScriptedCluster.OUTPUT, 0, /* afterSequence= */ 5, Duration.ZERO);
+    var marked = cluster.takeRequest(Request.PeekEmits.class);
+    marked.refuse(ErrorCode.CONFLICT);
+    var unmarked = cluster.takeRequest(Request.PeekEmits.class);
+    unmarked.respond(new Response.PeekedEmits(5, /* historyId= */ 7, new byte[0]));
+
+    assertThat(marked.request().historyId()).isEqualTo(Request.PeekEmits.SEQUENCE_HISTORY_ID);
+    assertThat(unmarked.request().historyId()).isZero();
+    assertThat(cluster.getResult(page).getLastSequence()).isEqualTo(5);
+  }
+
+  @Test
   void reconnectsAfterAMalformedFrame() {
     cluster.getNode(1).sendBytes(new byte[] {99});
     cluster.advanceMillis(100);

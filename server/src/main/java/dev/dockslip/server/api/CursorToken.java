@@ -114,7 +114,7 @@ final class CursorToken {
    */
   private void removeUndoneSplits(Map<Integer, Position> positions, int recoveryId) {
     List<Integer> undoneIds =
-        positions.keySet().stream().filter(id -> placement.findPartitionById(id) == null).toList();
+        positions.keySet().stream().filter(id -> !existedInTimeline(id, recoveryId)).toList();
     if (undoneIds.size() == positions.size()
         || undoneIds.stream()
             .anyMatch(id -> requireNonNull(positions.get(id)).cursor().sequence() > 0)) {
@@ -129,11 +129,20 @@ final class CursorToken {
             new Position(
                 position.cursor(),
                 placement.listChildren(partition).stream()
-                    .filter(child -> requireNonNull(child.origin()).recoveryId() <= recoveryId)
                     .mapToInt(Placement.Partition::id)
-                    .filter(id -> id <= position.lastChildId())
+                    .filter(id -> id <= position.lastChildId() && existedInTimeline(id, recoveryId))
                     .max()
                     .orElse(0)));
+  }
+
+  /**
+   * Returns whether partition {@code id} exists, and was created by the timeline of {@code
+   * recoveryId} or before.
+   */
+  private boolean existedInTimeline(int id, int recoveryId) {
+    Placement.Partition partition = placement.findPartitionById(id);
+    return partition != null
+        && (partition.origin() == null || partition.origin().recoveryId() <= recoveryId);
   }
 
   /**

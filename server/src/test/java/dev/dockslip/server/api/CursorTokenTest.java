@@ -59,6 +59,19 @@ final class CursorTokenTest {
   }
 
   @Test
+  void undoneChildWithReadEmitsIsAConflictAlthoughItsIdIsReused() {
+    Placement split =
+        RESTORED.addPartitions(
+            List.of(
+                new Placement.Partition(2, 1L << 62, List.of(1))
+                    .withOrigin(new Placement.Origin(0, RECOVERY_ID, /* pending= */ false))));
+
+    assertRefused(split, encodeToken(FOUNDED, /* childSequence= */ 3), ProblemType.CONFLICT);
+    assertThat(createToken(split).decodePositions(encodeToken(FOUNDED, /* childSequence= */ 0)))
+        .containsOnlyKeys(0, 2);
+  }
+
+  @Test
   void cursorWithoutATimelineKeepsExcludingAChild() {
     Placement split =
         RESTORED.addPartitions(
