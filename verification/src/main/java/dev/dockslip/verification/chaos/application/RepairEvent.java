@@ -7,11 +7,11 @@ import java.util.List;
  *
  * @param inputId the number of earlier events of its key
  * @param effects requested in this order, before any failure
- * @param failureEndMs the time on the node's clock from which the handler no longer fails, as if a
- *     fix had been deployed
+ * @param failureCount the number of consecutive runs that fail on a node, before one succeeds as if
+ *     a fix had been deployed. Unlike a time, it does not expire while the event is queued
  */
 public record RepairEvent(
-    int inputId, List<Effect> effects, long timerDelayMs, Failure failure, long failureEndMs) {
+    int inputId, List<Effect> effects, long timerDelayMs, Failure failure, int failureCount) {
   /** The number of map entries and of timer names that a key uses. */
   public static final int SLOT_COUNT = 8;
 
@@ -27,7 +27,7 @@ public record RepairEvent(
     CALL_ASYNC
   }
 
-  /** What the handler throws before {@code failureEndMs}. */
+  /** What the handler throws in each of {@code failureCount} runs. */
   public enum Failure {
     NONE,
     RETRYABLE,

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,11 @@ public final class RepairHandler implements KeyedHandler<RepairEvent> {
           .withIdempotencyWindow(Duration.ofMillis(1500))
           .withMaxProcessingTime(Duration.ZERO);
 
+  private record EventId(String key, int inputId) {}
+
+  /** Outside of the key's state, because a failed run commits none. */
+  private final Map<EventId, Integer> failedRunCounts = new ConcurrentHashMap<>();
+
   /** Returns whether a key's {@code error} shows that its open invocation is that of an event. */
   public static boolean isErrorOfEvent(String error) {
     return error.contains(FAILURE_TEXT) || error.contains(CALL_NAME);
@@ -64,7 +70,7 @@ public final class RepairHandler implements KeyedHandler<RepairEvent> {
       performEffect(context, event, effect, results);
     }
     emitReceipt(context, Trigger.EVENT, event.inputId(), contents, results);
-    if (event.failure() != Failure.NONE && System.currentTimeMillis() < event.failureEndMs()) {
+    if (event.failure() != Failure.NONE && consumeFailure(context.key(), event)) {
       if (event.effects().contains(Effect.CALL)) {
         context.abandonCall(CALL_NAME);
       }
@@ -91,6 +97,16 @@ public final class RepairHandler implements KeyedHandler<RepairEvent> {
   @Override
   public FailurePolicy getFailurePolicy() {
     return new FailurePolicy(2, Duration.ofMillis(20), FailurePolicy.Action.PAUSE_KEY);
+  }
+
+  /** Returns whether this run of {@code event} must fail, and counts it if so. */
+  private boolean consumeFailure(String key, RepairEvent event) {
+    var eventId = new EventId(key, event.inputId());
+    if (failedRunCounts.merge(eventId, 1, Integer::sum) <= event.failureCount()) {
+      return true;
+    }
+    failedRunCounts.remove(eventId);
+    return false;
   }
 
   private static void performEffect(

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class RepairEvents {
   private static final int MAX_BATCH_SIZE = 4;
   private static final int MAX_TIMER_DELAY_MS = 1000;
-  private static final int MAX_FAILURE_DURATION_MS = 800;
+  private static final int MAX_FAILURE_COUNT = 4;
 
   private final Producer producer;
   private final String key;
@@ -76,9 +76,9 @@ final class RepairEvents {
           case 1 -> Failure.TERMINAL;
           default -> Failure.NONE;
         };
-    long failureEndMs = RunClock.getTimeUs() / 1000 + random.nextInt(MAX_FAILURE_DURATION_MS);
+    int failureCount = 1 + random.nextInt(MAX_FAILURE_COUNT);
     return new RepairEvent(
-        nextInputId++, effects, random.nextInt(MAX_TIMER_DELAY_MS), failure, failureEndMs);
+        nextInputId++, effects, random.nextInt(MAX_TIMER_DELAY_MS), failure, failureCount);
   }
 
   private void addWithProbability(List<Effect> effects, Effect effect, double probability) {
