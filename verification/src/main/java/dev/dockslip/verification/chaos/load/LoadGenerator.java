@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,20 +34,16 @@ public final class LoadGenerator {
   /** The interval between events at the limit, so that every outage still receives new inputs. */
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
-  /** The lag at which a follower receives no leadership. */
-  private static final Duration SATURATED_LATENCY = Duration.ofMillis(500);
-
   private final DockslipClient client;
   private final Load load;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
-  private final LongSupplier maxPendingCount;
+  private final long maxPendingCount;
 
   /** Only a committed registration binds the watermark, and a durable outcome proves one. */
   private final Set<Integer> registeredPartitions = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong pendingCount = new AtomicLong();
-  private final AtomicLong lateOutcomeCount = new AtomicLong();
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
   private final CompletableFuture<?> submission;
   private volatile boolean isStopped;
@@ -67,7 +62,7 @@ public final class LoadGenerator {
   public LoadGenerator(
       DockslipClient client,
       Load load,
-      LongSupplier maxPendingCount,
+      long maxPendingCount,
       HistoryRecorder recorder,
       RandomGenerator random) {
     this.maxPendingCount = maxPendingCount;
@@ -104,15 +99,6 @@ public final class LoadGenerator {
     return pendingCount.get() == 0;
   }
 
-  /** Returns how many outcomes have taken {@link #SATURATED_LATENCY} or longer. */
-  long getLateOutcomeCount() {
-    return lateOutcomeCount.get();
-  }
-
-  long getPendingCount() {
-    return pendingCount.get();
-  }
-
   /** Returns the number of inputs without an outcome, including those that are still to come. */
   public long countRemainingInputs() {
     return pendingCount.get() + (isStopped ? 0 : load.eventCount() - eventCount.get());
@@ -133,7 +119,7 @@ public final class LoadGenerator {
       if (submitUs > RunClock.getTimeUs()) {
         RunClock.sleepUntil(submitUs + TICK_US);
       }
-      if (pendingCount.get() >= maxPendingCount.getAsLong()) {
+      if (pendingCount.get() >= maxPendingCount) {
         awaitPendingInputs();
         long delayUs = RunClock.getTimeUs() - submitUs;
         startUs += delayUs;
@@ -155,7 +141,7 @@ public final class LoadGenerator {
 
   private void awaitPendingInputs() {
     long deadlineUs = RunClock.computeDeadlineUs(PROBE_INTERVAL);
-    while (pendingCount.get() >= maxPendingCount.getAsLong() && RunClock.getTimeUs() < deadlineUs) {
+    while (pendingCount.get() >= maxPendingCount && RunClock.getTimeUs() < deadlineUs) {
       RunClock.sleepUntil(RunClock.getTimeUs() + TICK_US);
     }
   }
@@ -188,7 +174,6 @@ public final class LoadGenerator {
       source = new Source(load.name(), source.instance() + 1);
       return;
     }
-    long lateUs = RunClock.computeDeadlineUs(SATURATED_LATENCY);
     long bufferedUs = isRegistered ? RunClock.getTimeUs() : Acknowledgement.NOT_BUFFERED;
     pendingCount.incrementAndGet();
     var _ =
@@ -198,9 +183,6 @@ public final class LoadGenerator {
                 registeredPartitions.add(partition);
               }
               recorder.recordOutcome(event, result, bufferedUs);
-              if (RunClock.getTimeUs() >= lateUs) {
-                lateOutcomeCount.incrementAndGet();
-              }
               pendingCount.decrementAndGet();
             });
   }

@@ -11,7 +11,6 @@ import dev.dockslip.verification.chaos.history.RunClock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 
 /** Reads keys at a fixed rate on its own thread. A read that fails promises nothing. */
 public final class ReadGenerator implements AutoCloseable {
@@ -23,7 +22,7 @@ public final class ReadGenerator implements AutoCloseable {
       DockslipClient client,
       IntSupplier keys,
       Duration interval,
-      LongSupplier maxPendingCount,
+      long maxPendingCount,
       HistoryRecorder recorder) {
     Thread.ofPlatform()
         .name("reader")
@@ -31,7 +30,7 @@ public final class ReadGenerator implements AutoCloseable {
         .start(
             () -> {
               while (!isClosed) {
-                if (pendingCount.get() < maxPendingCount.getAsLong()) {
+                if (pendingCount.get() < maxPendingCount) {
                   readKey(client.getStateReader(), keys.getAsInt(), recorder);
                 }
                 RunClock.sleepFor(interval);

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +46,6 @@ public final class Workload implements AutoCloseable {
   private static final int SECONDARY_LOAD_DIVISOR = 50;
   private static final int FINAL_READ_BATCH_SIZE = 2000;
 
-  /** Exceeds the time in which the live load catches up after a fault, unless it is too fast. */
-  private static final Duration SATURATION_TIME = Duration.ofSeconds(15);
-
   /** The live inputs that each partition must acknowledge in {@link #awaitAcknowledgements}. */
   private static final int MIN_ACKNOWLEDGED_COUNT = 10;
 
@@ -67,7 +63,6 @@ public final class Workload implements AutoCloseable {
   private final List<ReadGenerator> readers = new ArrayList<>();
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private int nextKey;
-  private volatile boolean isThrottled;
 
   /** The keys with a timer, an open invocation or a waiting input, at the last final read. */
   private int busyKeyCount;
@@ -169,8 +164,8 @@ public final class Workload implements AutoCloseable {
   }
 
   public LoadGenerator startLoad(DockslipClient loadClient, Load load) {
-    LongSupplier maxPendingCount =
-        load.isEndless() ? createPendingLimit(load.eventsPerSecond()) : () -> Long.MAX_VALUE;
+    long maxPendingCount =
+        load.isEndless() ? computeMaxPendingCount(load.eventsPerSecond()) : Long.MAX_VALUE;
     LoadGenerator generator =
         new LoadGenerator(loadClient, load, maxPendingCount, recorder, random.split());
     generators.add(generator);
@@ -183,7 +178,7 @@ public final class Workload implements AutoCloseable {
             readClient,
             keys,
             READ_INTERVAL,
-            createPendingLimit(1e9 / READ_INTERVAL.toNanos()),
+            computeMaxPendingCount(1e9 / READ_INTERVAL.toNanos()),
             recorder);
     readers.add(reader);
     return reader;
@@ -227,39 +222,16 @@ public final class Workload implements AutoCloseable {
   }
 
   /**
-   * Waits for a {@code condition} that needs a follower without lag, as a handover or a move does.
-   * If the machine is saturated in a run that limits its backlog, all endless loads are throttled
-   * until then.
+   * Waits for a {@code condition} of the cluster, such as a handover or a move, under the full
+   * load.
    *
-   * @throws IllegalStateException after {@link #PROGRESS_TIMEOUT}, unless a throttled backlog is
-   *     still draining
+   * @throws IllegalStateException after {@link #PROGRESS_TIMEOUT}
    */
   public void awaitClusterState(String description, BooleanSupplier condition) {
-    if (RunClock.waitUntil(condition, SATURATION_TIME)) {
-      return;
+    if (!RunClock.waitUntil(condition, PROGRESS_TIMEOUT)) {
+      throw new IllegalStateException(
+          "timeout after " + PROGRESS_TIMEOUT + " while waiting until " + description);
     }
-    long lateOutcomeCount = liveLoad.getLateOutcomeCount();
-    try {
-      Progress.awaitCompletion(
-          () -> {
-            isThrottled =
-                Double.isFinite(maxBacklogSeconds)
-                    && liveLoad.getLateOutcomeCount() > lateOutcomeCount;
-            return condition.getAsBoolean();
-          },
-          () ->
-              isThrottled
-                  ? generators.stream().mapToLong(LoadGenerator::getPendingCount).sum()
-                  : Integer.MAX_VALUE,
-          () -> "expected that " + description);
-    } finally {
-      isThrottled = false;
-    }
-  }
-
-  /** Returns whether {@link #awaitClusterState} holds back the endless loads. Thread-safe. */
-  public boolean isThrottled() {
-    return isThrottled;
   }
 
   /** Waits until {@code generator} has ended, and all its inputs have an outcome. */
@@ -321,9 +293,8 @@ public final class Workload implements AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  private LongSupplier createPendingLimit(double requestsPerSecond) {
-    long maxPendingCount = (long) Math.ceil(requestsPerSecond * maxBacklogSeconds);
-    return () -> isThrottled ? 0 : maxPendingCount;
+  private long computeMaxPendingCount(double requestsPerSecond) {
+    return (long) Math.ceil(requestsPerSecond * maxBacklogSeconds);
   }
 
   private Map<Integer, Integer> countMissingAcknowledgements(int firstInputId) {

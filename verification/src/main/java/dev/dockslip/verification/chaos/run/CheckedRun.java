@@ -143,7 +143,7 @@ public final class CheckedRun implements AutoCloseable {
                 progress)) {
       placement = workload.getClient().getPlacement();
       if (operators != null) {
-        operators.startOperators(workload, settings.chooseBySize(256, 96), progress);
+        operators.startOperators(workload.openClient(), settings.chooseBySize(256, 96), progress);
       }
       runStep(() -> action.accept(workload), "the scenario ended early", failures);
       if (operators != null) {

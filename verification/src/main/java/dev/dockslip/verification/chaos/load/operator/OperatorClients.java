@@ -42,7 +42,6 @@ public final class OperatorClients implements AutoCloseable {
   private static final ServiceName SERVICE_NAME = ChaosApplication.REPAIR_SERVICE_NAME;
   private static final Behavior HEALTHY_SERVICE = Behavior.HEALTHY.withLatencyMs(20);
   private static final Behavior FAILING_SERVICE = HEALTHY_SERVICE.withFaults(0, 0.5, 0.5);
-  private static final Duration THROTTLED_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration SERVICE_UPTIME = Duration.ofSeconds(5);
   private static final Duration SERVICE_DOWNTIME =
       RepairHandler.SERVICE_POLICY.idempotencyWindow().plusMillis(500);
@@ -71,8 +70,8 @@ public final class OperatorClients implements AutoCloseable {
   }
 
   /** Starts one operator for each of {@code keyCount} keys. */
-  public void startOperators(Workload workload, int keyCount, Violations.Reporter failureReporter) {
-    DockslipClient client = workload.openClient();
+  public void startOperators(
+      DockslipClient client, int keyCount, Violations.Reporter failureReporter) {
     Producer producer =
         client.openProducer(
             ProducerSettings.named("repairs")
@@ -84,15 +83,8 @@ public final class OperatorClients implements AutoCloseable {
       histories.add(recorder.getRepairHistory(key));
       var operator = new KeyOperator(client, producer, key, histories.getLast(), random.split());
       operators.add(operator);
-      RepeatedTask.Step round =
-          () -> {
-            if (workload.isThrottled()) {
-              Thread.sleep(THROTTLED_POLL_INTERVAL);
-            } else {
-              operator.runRound();
-            }
-          };
-      operatorTasks.add(new RepeatedTask("operator-" + key, Duration.ZERO, round, failureReporter));
+      operatorTasks.add(
+          new RepeatedTask("operator-" + key, Duration.ZERO, operator::runRound, failureReporter));
     }
   }
 
