@@ -36,7 +36,7 @@ The machine has 32 cores, and up to eight other builds and test runs shared it. 
 | `be1f0638` | 16 | 180 | 499 s | **`operator` failed**, with 11 inputs behind a watermark. By their keys and times, they are the pinned client's. It started 0.3 s before the cut, at a latency of 3 s, so its registration cannot be assumed to have committed. An input now counts as buffered only after its partition has acknowledged an earlier one |
 | `be1f0638` | 16 | 211 | 537 s | passed |
 | `76003345` | 16 | 204 | 774 s | passed |
-| `be1f0638` | 2, at a raised priority | 136 to 240 | 1,778 s | **`operator` failed**: no `skip` succeeded within the 90 s that the run waits for one. No promise was violated, and the other 16 tests passed. Not fixed |
+| `be1f0638` | 2, at a raised priority | 136 to 240 | 1,778 s | **`operator` failed**: no `skip` succeeded within the 90 s that the run waits for one. No promise was violated, and the other 16 tests passed. The [injected failures had expired](bugs/J39-injected-failures-expired.md) |
 
 Neither five passes in a row nor a pass on two cores has been shown.
 
@@ -74,6 +74,9 @@ The throttle had two gaps: it left the operators running, and it started only at
 It now pauses them, and starts with the first outcome that takes 0.5 s. Throttling always after 15 s would be simpler, but would hide handovers that fail on an idle
 machine. A short run also waits through a slow node's holds, as long as they count down. The audit reviewed both: a short run no longer finds
 a node that is wrongly held, or handovers that starve under saturation. `SlowNodeTest` and the full runs still do.
+
+The throttle was removed once [handovers finished under saturation](handover.md#handovers-under-saturation). `operator` then passed with
+10 ms per fsync, with bursts, and with 30 ms.
 
 ## Headers that outlived their budget
 

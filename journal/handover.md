@@ -152,4 +152,3 @@ That rule would also hand a partition to a node with much slower checkpoints, so
 - A learner with checkpoints of 600 ms was not promoted in 2 minutes. Its backlog grows faster than 5 s of pacing per minute removes it.
 - A target whose checkpoints are up to three times slower gets its partition back, and then limits it.
 - A split starts only while all replicas are in sync, and no pacing helps it.
-- With slow fsyncs, `operator` can still fail because no `skip` or `discard` succeeds in its last 90 s. At 30 ms, inputs waited for over a minute.
