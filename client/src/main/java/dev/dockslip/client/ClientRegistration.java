@@ -36,7 +36,7 @@ final class ClientRegistration {
     void sendRequestIfNeeded() {
       if (needsRequest && !isRemoved && route.isConnected()) {
         needsRequest = false;
-        var request = new Request.RegisterClient(route.getPartition(), clientId, removal == null);
+        var request = new Request.RegisterClient(route.getPartition(), clientId, !isRemoving);
         route.send(request, response -> handleResponse(request, response));
       }
     }
@@ -61,6 +61,8 @@ final class ClientRegistration {
   private @Nullable CompletableFuture<Void> removal;
 
   private long removalStartNanos;
+  private long reportEndNanos;
+  private boolean isRemoving;
 
   ClientRegistration(ClientLoop loop, Iterable<Route> routes) {
     this.loop = loop;
@@ -84,16 +86,16 @@ final class ClientRegistration {
   }
 
   /**
-   * Removes the registrations. The future completes once each removal has committed, its partition
-   * is out of reach, or the timeout has passed. Such a partition forgets the silent client later.
+   * Keeps reporting until {@code endNanos}, and then removes the registrations. The future
+   * completes once each removal has committed, its partition is out of reach, or the timeout has
+   * passed. Such a partition forgets the silent client later.
    */
-  CompletableFuture<Void> unregister() {
+  CompletableFuture<Void> unregister(long endNanos) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     removal = result;
     removalStartNanos = loop.getNanoTime();
-    if (clientId != 0) {
-      statesByPartition.values().forEach(PartitionState::onRouteReset);
-    }
+    reportEndNanos = endNanos;
+    startRemovalIfDue();
     finishRemovalIfDone();
     return result;
   }
@@ -110,6 +112,7 @@ final class ClientRegistration {
   /** Repeats the requests that were refused. */
   void onTick() {
     if (clientId != 0) {
+      startRemovalIfDue();
       statesByPartition.values().forEach(PartitionState::sendRequestIfNeeded);
       finishRemovalIfDone();
     }
@@ -118,9 +121,19 @@ final class ClientRegistration {
   /** Sends {@code report} on a connected route, unless that would undo a removal. */
   void sendReport(Request.ReportInputs report) {
     PartitionState state = requireNonNull(statesByPartition.get(report.partition()));
-    if (removal == null) {
+    if (!isRemoving) {
       state.route.send(
           report, response -> state.needsRequest |= response instanceof Response.Failure);
+    }
+  }
+
+  private void startRemovalIfDue() {
+    if (removal != null
+        && clientId != 0
+        && !isRemoving
+        && loop.getNanoTime() - reportEndNanos >= 0) {
+      isRemoving = true;
+      statesByPartition.values().forEach(PartitionState::onRouteReset);
     }
   }
 

@@ -94,7 +94,8 @@ final class IdempotentSubmission {
       release.run();
     } else if (!isAccepted
         && (reason == DockslipException.Reason.OVERLOADED
-            || reason == DockslipException.Reason.TIMEOUT)) {
+            || reason == DockslipException.Reason.TIMEOUT
+            || reason == DockslipException.Reason.CLOSED)) {
       router
           .getInputReporter()
           .recordDelay(router.findPartition(request.key()), request.submitNanos());

@@ -54,6 +54,9 @@ final class InputReporter {
   private volatile boolean hasSource;
   private long lastRunNanos;
 
+  /** Until this time, a caller may repeat unaccepted input, also through another client. */
+  private long retryEndNanos;
+
   /** {@code routesByPartition} is the router's, which follows splits. */
   InputReporter(
       ClientLoop loop,
@@ -64,6 +67,7 @@ final class InputReporter {
     this.placementSupplier = placementSupplier;
     registration = new ClientRegistration(loop, routesByPartition.values());
     lastRunNanos = loop.getNanoTime();
+    retryEndNanos = lastRunNanos;
   }
 
   /** Registers the client, unless it has done so. */
@@ -120,10 +124,15 @@ final class InputReporter {
   }
 
   /**
-   * Unregisters the client, unless it reads a source. See {@link ClientRegistration#unregister}.
+   * Unregisters the client, unless it reads a source. It first keeps the watermark behind the input
+   * that it has not delivered, as after any refusal. See {@link ClientRegistration#unregister}.
    */
   CompletableFuture<Void> close() {
-    return hasSource ? CompletableFuture.completedFuture(null) : registration.unregister();
+    if (hasSource) {
+      return CompletableFuture.completedFuture(null);
+    }
+    stagedIndex.releaseAllAsDelayed();
+    return registration.unregister(retryEndNanos);
   }
 
   void addProducer(ProducerSession producer) {
@@ -139,10 +148,15 @@ final class InputReporter {
   }
 
   /**
-   * Records that input from {@code startNanos} on has been kept out of the client, or returned to
-   * its caller. That lowers the watermark until what the caller submits next has been accepted.
+   * Records that input from {@code startNanos} on has been returned to its caller. That lowers the
+   * watermark until what the caller submits next has been accepted.
    */
   void recordDelay(int partition, long startNanos) {
+    retryEndNanos = loop.getNanoTime() + RETRY_NANOS;
+    extendDelay(partition, startNanos);
+  }
+
+  private void extendDelay(int partition, long startNanos) {
     Delay previous = delaysByPartition.get(partition);
     delaysByPartition.put(
         partition,
@@ -151,8 +165,9 @@ final class InputReporter {
             loop.getNanoTime() + RETRY_NANOS));
   }
 
+  /** Like {@link #recordDelay}, for input that has been kept out of the client. */
   void recordDelayOfAllPartitions(long startNanos) {
-    routesByPartition.keySet().forEach(partition -> recordDelay(partition, startNanos));
+    routesByPartition.keySet().forEach(partition -> extendDelay(partition, startNanos));
   }
 
   void handleQuery(NodeLink link, Response.InputQuery query) {

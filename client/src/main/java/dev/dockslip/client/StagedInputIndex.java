@@ -53,6 +53,12 @@ final class StagedInputIndex {
     return indexedInputs.isEmpty() && unindexedInputs.isEmpty();
   }
 
+  /** See {@link StagedInputs#releaseAsDelayed}. */
+  synchronized void releaseAllAsDelayed() {
+    clearIndex();
+    List.copyOf(unindexedInputs).forEach(StagedInputs::releaseAsDelayed);
+  }
+
   /** Has the next query index all inputs again, after a split. */
   synchronized void clearIndex() {
     indexedInputs.addAll(unindexedInputs);

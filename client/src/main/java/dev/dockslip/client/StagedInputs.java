@@ -121,12 +121,19 @@ public final class StagedInputs implements AutoCloseable {
 
   private void releaseRemainingInputs() {
     synchronized (stagedIndex) {
+      releaseAsDelayed();
+      submissions = List.of();
+    }
+  }
+
+  /** Has the pending events lower the watermark instead of delaying timers. Runs on the loop. */
+  void releaseAsDelayed() {
+    synchronized (stagedIndex) {
       for (int index = findPendingIndex(0); index >= 0; index = findPendingIndex(index + 1)) {
         int partition = router.getPlacement().findPartition(submissions.get(index).key()).id();
         router.getInputReporter().recordDelay(partition, submitNanos);
         releaseInput(index);
       }
-      submissions = List.of();
     }
   }
 }

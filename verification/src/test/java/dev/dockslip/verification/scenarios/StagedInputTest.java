@@ -87,6 +87,31 @@ class StagedInputTest extends SimulatedScenario {
             key -> firingsByKey.get(key).inputWatermark().isBefore(stageTime.plus(NETWORK_DELAY)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"staged", "released", "producer"})
+  void clientThatClosesWithUnacceptedInputLeavesFiringsIncomplete(String location) {
+    var gateway = connectClient(new SimulatedClient(cluster, "gateway"));
+    var gatewayProducer = awaitResult(gateway.openProducerAsync(ProducerSettings.anonymous()));
+    Instant stageTime = getTrueTime();
+    StagedInputs staged =
+        gateway.stageInputs(List.of(Submission.of(ITEMS, "idle", "cancel")), () -> 0);
+    runFor(Duration.ofSeconds(3));
+    assertThat(firingsByKey).doesNotContainKey("idle");
+    if (location.equals("released")) {
+      staged.close();
+    } else if (location.equals("producer")) {
+      var _ = staged.submit(0, gatewayProducer);
+    }
+
+    awaitResult(gateway.closeAsync());
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(firingsByKey.get("idle").inputWatermark()).isBefore(stageTime.plus(NETWORK_DELAY));
+    processEvent("later", "arm");
+    runFor(Duration.ofMillis(2500));
+    assertThat(firingsByKey.get("later").hasCompleteInputs()).isTrue();
+  }
+
   @Test
   void sourceThatAdvancesItsWatermarkLeavesFiringsComplete() {
     var source =
