@@ -8,6 +8,7 @@ import dev.dockslip.server.http.Json;
 import dev.dockslip.server.http.Role;
 import dev.dockslip.server.http.Route;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /** Submits events: one with an idempotency key, or a batch with positions or such keys. */
 final class EventRoutes {
@@ -15,6 +16,7 @@ final class EventRoutes {
 
   private final ApiContext context;
   private final EventLoop loop;
+  private final Semaphore waitingPermits = new Semaphore(IdempotentBatchDelivery.MAX_WAITING_COUNT);
   private final OpenProducers producers;
 
   EventRoutes(ApiContext context, EventLoop loop) {
@@ -38,7 +40,7 @@ final class EventRoutes {
                 request ->
                     request.parameters().containsKey("producer")
                         ? new BatchRequest(context, producers, request)
-                        : new IdempotentBatchRequest(context, loop, request)));
+                        : new IdempotentBatchRequest(context, loop, waitingPermits, request)));
   }
 
   private static Concurrency classifyBatch(ApiRequest request) {

@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,12 @@ final class IdempotentBatchDelivery {
   private static final int MAX_IN_FLIGHT_COUNT = 1024;
   private static final int MIN_IN_FLIGHT_COUNT = 16;
 
-  /** Includes the accepted lines that wait for their processing, and hold up no other key's. */
-  private static final int MAX_UNANSWERED_COUNT = 8 * MAX_IN_FLIGHT_COUNT;
+  /**
+   * The accepted lines that may wait for their processing without holding up other keys' lines. A
+   * node's batches share this limit, because each such line counts toward its client's limit on
+   * requests.
+   */
+  static final int MAX_WAITING_COUNT = 8 * MAX_IN_FLIGHT_COUNT;
 
   private static final int MAX_LISTED_CONFLICT_COUNT = 1000;
 
@@ -58,6 +63,7 @@ final class IdempotentBatchDelivery {
 
   private final Submitter submitter;
   private final EventLoop loop;
+  private final Semaphore waitingPermits;
   private final List<Line> lines;
   private final boolean awaitsProcessing;
   private final BatchResults results;
@@ -72,7 +78,7 @@ final class IdempotentBatchDelivery {
   private final SequencedSet<KeyQueue> refusedQueues = new LinkedHashSet<>();
   private int maxInFlightCount = MAX_IN_FLIGHT_COUNT;
 
-  /** The indexes of the unanswered lines that have not been accepted. */
+  /** The indexes of the unanswered lines that hold none of {@link #waitingPermits}. */
   private final Set<Integer> inFlightIndexes = new HashSet<>();
 
   private int unansweredCount;
@@ -86,11 +92,13 @@ final class IdempotentBatchDelivery {
   IdempotentBatchDelivery(
       Submitter submitter,
       EventLoop loop,
+      Semaphore waitingPermits,
       List<Line> lines,
       boolean awaitsProcessing,
       MemoryReservation memory) {
     this.submitter = submitter;
     this.loop = loop;
+    this.waitingPermits = waitingPermits;
     this.lines = lines;
     this.awaitsProcessing = awaitsProcessing;
     results = new BatchResults(lines, awaitsProcessing, memory);
@@ -123,10 +131,7 @@ final class IdempotentBatchDelivery {
             && (hasRecurringTimeouts || nowNanos - lastProgressNanos >= TIMEOUT_NANOS);
     Duration maxWait =
         Duration.ofNanos(awaitsProcessing ? Math.max(0, startNanos + TIMEOUT_NANOS - nowNanos) : 0);
-    while (!hasFailed
-        && inFlightIndexes.size() < maxInFlightCount
-        && unansweredCount < MAX_UNANSWERED_COUNT
-        && !readyQueues.isEmpty()) {
+    while (!hasFailed && inFlightIndexes.size() < maxInFlightCount && !readyQueues.isEmpty()) {
       KeyQueue queue = readyQueues.getFirst();
       if (queue.advanceToSendableLine()) {
         submitNextLine(queue, maxWait);
@@ -175,7 +180,9 @@ final class IdempotentBatchDelivery {
     var _ =
         outcome.whenCompleteAsync(
             (result, failure) -> {
-              inFlightIndexes.remove(index);
+              if (!inFlightIndexes.remove(index)) {
+                waitingPermits.release();
+              }
               unansweredCount--;
               if (failure == null) {
                 addOutcome(line, result);
@@ -194,8 +201,10 @@ final class IdempotentBatchDelivery {
   }
 
   private void handleAcceptance(int index) {
-    inFlightIndexes.remove(index);
-    submitLines();
+    if (inFlightIndexes.contains(index) && waitingPermits.tryAcquire()) {
+      inFlightIndexes.remove(index);
+      submitLines();
+    }
   }
 
   private void addOutcome(Line line, Outcome outcome) {

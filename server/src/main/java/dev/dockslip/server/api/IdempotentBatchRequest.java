@@ -15,6 +15,7 @@ import dev.dockslip.server.ndjson.EventLineParser.Line;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class IdempotentBatchRequest implements BodyHandler {
   private final DockslipClient client;
   private final EventLoop loop;
+  private final Semaphore waitingPermits;
   private final BatchParser parser;
   private final boolean awaitsProcessing;
   private final @Nullable TraceContext traceContext;
@@ -33,13 +35,15 @@ final class IdempotentBatchRequest implements BodyHandler {
   /** Null until the request runs. */
   private @Nullable IdempotentBatchDelivery delivery;
 
-  IdempotentBatchRequest(ApiContext context, EventLoop loop, ApiRequest request) {
+  IdempotentBatchRequest(
+      ApiContext context, EventLoop loop, Semaphore waitingPermits, ApiRequest request) {
     if (request.parameters().containsKey("previous_position")) {
       throw new IllegalArgumentException(
           "parameter 'previous_position' needs parameter 'producer'");
     }
     client = context.getClient();
     this.loop = loop;
+    this.waitingPermits = waitingPermits;
     parser = new BatchParser(context.application().keyTypes().keySet(), /* hasProducer= */ false);
     awaitsProcessing =
         BatchRequest.parseAcknowledgement(request) == ProducerSettings.Acknowledgement.PROCESSED;
@@ -69,7 +73,12 @@ final class IdempotentBatchRequest implements BodyHandler {
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
     delivery =
         new IdempotentBatchDelivery(
-            requireNonNull(staged)::submitEvent, loop, lines, awaitsProcessing, memory);
+            requireNonNull(staged)::submitEvent,
+            loop,
+            waitingPermits,
+            lines,
+            awaitsProcessing,
+            memory);
     return delivery.start();
   }
 

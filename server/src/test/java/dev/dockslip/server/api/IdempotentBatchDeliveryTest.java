@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ class IdempotentBatchDeliveryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final VirtualLoop loop = new VirtualLoop();
+  private final Semaphore waitingPermits = new Semaphore(IdempotentBatchDelivery.MAX_WAITING_COUNT);
   private final Map<String, String> payloadsByIdempotencyKey = new HashMap<>();
   private final Map<String, List<String>> appliedEventsByKey = new HashMap<>();
   private Predicate<String> isRefused = _ -> false;
@@ -143,6 +145,37 @@ class IdempotentBatchDeliveryTest {
   }
 
   @Test
+  void batchesOfBlockedKeysShareOneLimitOnWaitingLines() {
+    int batchCount = 16;
+    List<Line> lines = createLines(/* lineCount= */ 8000, /* keyCount= */ 200);
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    IdempotentBatchDelivery.Submitter submitter =
+        (_, _, _, _, onAcceptance) -> {
+          outcomes.add(new CompletableFuture<>());
+          loop.execute(onAcceptance);
+          return outcomes.getLast();
+        };
+    for (int count = 0; count < batchCount; count++) {
+      var _ =
+          new IdempotentBatchDelivery(
+                  submitter, loop, waitingPermits, lines, /* awaitsProcessing= */ true, _ -> true)
+              .start();
+    }
+    loop.runAllTasks();
+
+    assertThat(outcomes.size())
+        .isEqualTo(batchCount * 1024 + IdempotentBatchDelivery.MAX_WAITING_COUNT);
+
+    for (int index = 0; index < outcomes.size(); index++) {
+      outcomes.get(index).complete(new Outcome(Outcome.Status.PROCESSED, null, null));
+      loop.runAllTasks();
+    }
+    assertThat(outcomes.size()).isEqualTo(batchCount * lines.size());
+    assertThat(waitingPermits.availablePermits())
+        .isEqualTo(IdempotentBatchDelivery.MAX_WAITING_COUNT);
+  }
+
+  @Test
   void acceptedLinesOfBlockedKeysDoNotHoldBackOtherKeys() {
     List<Line> lines = createLines(/* lineCount= */ 2000, /* keyCount= */ 2000);
     List<Integer> submittedIndexes = new ArrayList<>();
@@ -154,7 +187,8 @@ class IdempotentBatchDeliveryTest {
         };
 
     var response =
-        new IdempotentBatchDelivery(submitter, loop, lines, /* awaitsProcessing= */ true, _ -> true)
+        new IdempotentBatchDelivery(
+                submitter, loop, waitingPermits, lines, /* awaitsProcessing= */ true, _ -> true)
             .start();
     loop.runAllTasks();
 
@@ -185,6 +219,7 @@ class IdempotentBatchDeliveryTest {
                 (index, idempotencyKey, previousKeys, _, _) ->
                     submitEvent(lines.get(index).submission(), idempotencyKey, previousKeys),
                 loop,
+                waitingPermits,
                 lines,
                 /* awaitsProcessing= */ true,
                 _ -> true)
