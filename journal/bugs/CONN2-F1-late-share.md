@@ -9,4 +9,4 @@ A manual or HTTP claim that finds its own partition unclaimed does so first, and
 
 **Test.** `ConsumerClaimTest.firstClaimKeepsTheEmitsOfPartitionsThatAreClaimedLater` and `instanceKeepsTheEmitsOfAnotherOneThatNeverClaims`.
 
-**Cost and limits.** A subscription's first manual or HTTP claim needs all partitions, and so does the first after a recovery. A starting Java consumer sends one more request to each partition.
+**Cost and limits.** An undeclared subscription's first manual or HTTP claim needs all partitions, and so does the first after a recovery. A starting Java consumer sends one more request to each partition.

@@ -159,7 +159,7 @@ public final class ManualConsumer<T> {
           SubscriptionCreation.findDeletionFailure(subscription, refusal, maxDeletionTime);
       if (failure != null) {
         result.completeExceptionally(failure);
-      } else if (ClaimConditions.isClaimed(refusal.claim().epoch())) {
+      } else if (refusal.isDeclared() || ClaimConditions.isClaimed(refusal.claim().epoch())) {
         nextAttempt.run();
       } else {
         var unused =
@@ -176,19 +176,29 @@ public final class ManualConsumer<T> {
     };
   }
 
+  /**
+   * Starts only once all partitions have answered, because another caller that finds its partition
+   * claimed takes the creation for complete.
+   */
   private CompletableFuture<Void> createOnOtherPartitions(int partition) {
     if (creation.isDone()) {
-      CompletableFuture<Void> result = new CompletableFuture<>();
-      creation = result;
-      new SubscriptionCreation(
-              router,
-              output.name(),
-              subscription,
-              maxDeletionTime,
-              router.getRequestTimeout(),
-              () -> result.complete(null),
-              result::completeExceptionally)
-          .createOnOthers(partition);
+      creation =
+          readDeletionTime()
+              .thenCompose(
+                  deletionTime ->
+                      router
+                          .getLoop()
+                          .<Void>startOperation(
+                              result ->
+                                  new SubscriptionCreation(
+                                          router,
+                                          output.name(),
+                                          subscription,
+                                          maxDeletionTime,
+                                          router.getRequestTimeout(),
+                                          () -> result.complete(null),
+                                          result::completeExceptionally)
+                                      .createOnOthers(partition)));
     }
     return creation;
   }

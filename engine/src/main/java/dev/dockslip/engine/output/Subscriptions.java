@@ -64,6 +64,11 @@ public final class Subscriptions {
               new Request.Claim(request.partition(), request.output(), request.subscription())));
     }
     boolean exists = output.getCursors().containsKey(request.subscription());
+    List<String> declared =
+        context.application().outputs().getOrDefault(request.output(), List.of());
+    if (exists && declared.contains(request.subscription())) {
+      return Response.ClaimResult.createDeclaredRefusal(condition);
+    }
     return Response.ClaimResult.createRefusal(
         condition, exists ? 0 : deletions.getDeletionTime(request));
   }

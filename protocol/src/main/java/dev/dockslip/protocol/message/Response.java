@@ -344,6 +344,20 @@ public sealed interface Response extends Message {
           new Claimed(condition, /* acknowledgedSequence= */ deletionTime, /* historyId= */ 0));
     }
 
+    /** Refuses a claim of a declared subscription. Format 4 has 0 as the {@code historyId}. */
+    public static ClaimResult createDeclaredRefusal(long condition) {
+      return new ClaimResult(
+          /* isClaimed= */ false,
+          new Claimed(condition, /* acknowledgedSequence= */ 0, /* historyId= */ 1));
+    }
+
+    /**
+     * Returns whether the subscription of a refusal is declared, so that all partitions have it.
+     */
+    public boolean isDeclared() {
+      return claim.historyId() != 0;
+    }
+
     /** Returns when the absent subscription of a refusal was deleted, if recently, or else 0. */
     public long getDeletionTime() {
       return claim.acknowledgedSequence();

@@ -10,6 +10,8 @@ import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -23,6 +25,12 @@ import org.junit.jupiter.api.Test;
 class ConsumerClaimTest extends SimulatedScenario {
   private final Map<Integer, String> ownersByPartition = new HashMap<>();
   private int claimCount;
+  private int replicaCount = 3;
+
+  @Override
+  ClusterConfiguration createConfiguration() {
+    return super.createConfiguration().withFoundingNodes(foundingNodeCount, replicaCount);
+  }
 
   @Test
   void instancesWithALongSessionTimeoutRebalanceSoonAfterAnElection() {
@@ -110,6 +118,51 @@ class ConsumerClaimTest extends SimulatedScenario {
   }
 
   @Test
+  void claimThatFailsDuringAnOutageLetsNoOtherClaimSucceed() {
+    startUnreplicatedCluster();
+    cluster.findLeader(2).orElseThrow().kill();
+    var first = client.getManualConsumer(LOG, "reports").claimPartition(0);
+    waitUntil("the first claim has failed", first::isCompletedExceptionally);
+
+    assertThatThrownBy(
+            () -> awaitResult(client.getManualConsumer(LOG, "reports").claimPartition(1)))
+        .hasMessageContaining("partition 2");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONN3-F1", message = "the second claim has succeeded")
+  void claimThatAnOutageInterruptsLetsNoOtherClaimSucceed() {
+    startUnreplicatedCluster();
+    SimulatedNode slowNode = cluster.findLeader(2).orElseThrow();
+    slowNode.setDiskDelay(Duration.ofMillis(200).toNanos());
+    ManualConsumer<String> reports = client.getManualConsumer(LOG, "reports");
+    var first = reports.claimPartition(0);
+    pollUntil(
+        "partition 1 has the subscription",
+        () ->
+            awaitResult(client.getAdmin().getPartitionStatus(1)).subscriptions().stream()
+                .anyMatch(lag -> lag.subscription().equals("reports")));
+    slowNode.kill();
+    waitUntil("the first claim has failed", first::isCompletedExceptionally);
+
+    var second = client.getManualConsumer(LOG, "reports").claimPartition(1);
+    waitUntil("the second claim has ended", second::isDone);
+
+    assertThat(!second.isCompletedExceptionally()).as("the second claim has succeeded").isFalse();
+  }
+
+  @Test
+  void firstClaimOfADeclaredSubscriptionNeedsOnlyItsPartition() {
+    startUnreplicatedCluster();
+    cluster.findLeader(2).orElseThrow().kill();
+    ManualConsumer<String> declared = client.getManualConsumer(LOG, SUBSCRIPTION);
+
+    Cursor cursor = awaitResult(declared.claimPartition(0));
+
+    assertThat(countEmits(declared, 0, cursor)).isZero();
+  }
+
+  @Test
   void instanceKeepsTheEmitsOfAnotherOneThatNeverClaims() {
     partitionCount = 4;
     startCluster();
@@ -155,6 +208,14 @@ class ConsumerClaimTest extends SimulatedScenario {
     setClockOffsets(Duration.ofMinutes(61));
     runFor(Duration.ofSeconds(10));
     awaitResult(delayed.claimPartition(0));
+  }
+
+  /** Each of three nodes has the only replica of one partition. */
+  private void startUnreplicatedCluster() {
+    startsConsumer = false;
+    partitionCount = 3;
+    replicaCount = 1;
+    startCluster();
   }
 
   private int countEmits(ManualConsumer<String> reader, int partition, Cursor cursor) {
