@@ -246,15 +246,18 @@ final class KafkaSource implements Connector {
 
   /**
    * A restore or a recovery can lose every trace of the first run. The consumer group still has its
-   * start, and a later one would skip records whose effects are lost.
+   * start, and a later one would skip records whose effects are lost. Without either, the group can
+   * be that of an earlier cluster with the same id.
    */
   private void selectStartOffsets() throws InterruptedException {
     boolean startsAtEnd = settings.start() == SourceSettings.Start.LATEST;
     Map<Integer, Progress> committed =
-        KafkaRequests.retryRequest(
-            "read the committed offsets of topic " + settings.topic(),
-            stopRequest,
-            committedDigests::readProgress);
+        client.getPlacement().timelineId() == 0
+            ? Map.of()
+            : KafkaRequests.retryRequest(
+                "read the committed offsets of topic " + settings.topic(),
+                stopRequest,
+                committedDigests::readProgress);
     if (!committed.isEmpty()) {
       LOGGER.warn(
           "Source {} has run before, but the cluster has none of its progress, as after a restore. It starts no later than its first run",

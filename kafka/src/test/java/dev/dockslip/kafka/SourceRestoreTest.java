@@ -84,7 +84,7 @@ class SourceRestoreTest {
     byte[] token = openProducer(fixture.client, "first", "0").findToken().orElseThrow();
 
     openProducer(fixture.client, "test", "0").advancePosition(0, token).join();
-    copyGroup("first", "test");
+    copyGroup(fixture.client, "first", "test");
     sendPings(fixture.broker, topic, 0, 1);
 
     expectOneEvent(fixture.client);
@@ -93,62 +93,97 @@ class SourceRestoreTest {
   /** A source of another name has the group, and like one after a restore, no positions. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resendsFromItsFirstStartIfTheClusterHasLostAllItsProgress(boolean restartsItsDigest)
-      throws Exception {
-    startSource(fixture.client, "first").close();
-    sendPings(fixture.broker, topic, 0, 2);
-    try (var source = startSource(fixture.client, "first")) {
-      source.expectWhileRunning("2 events", () -> fixture.readEventCount(topic) == 2);
-    }
-    if (restartsItsDigest) {
-      var settings =
-          new SourceSettings("first", topic, "shipment", SourceSettings.Start.LATEST, null);
-      new RunningConnector(
-              stop ->
-                  new KafkaSource(
-                      settings,
-                      false,
-                      /* skipsTruncationCheck= */ true,
-                      fixture.client,
-                      fixture.broker.getClients(),
-                      stop))
-          .close();
-    }
-    copyGroup("first", "test");
-    fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
-    sendPings(fixture.broker, topic, 1, 1);
+  void resendsFromItsFirstStartIfTheClusterHasLostAllItsProgress(
+      boolean restartsItsDigest, @TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = startRecoveredCluster(directory);
+        var client = DockslipClient.connect(cluster.getClientAddresses())) {
+      startSource(client, "first").close();
+      sendPings(fixture.broker, topic, 0, 2);
+      try (var source = startSource(client, "first")) {
+        source.expectWhileRunning(
+            "2 events", () -> KafkaFixture.readEventCount(client, topic) == 2);
+      }
+      if (restartsItsDigest) {
+        var settings =
+            new SourceSettings("first", topic, "shipment", SourceSettings.Start.LATEST, null);
+        new RunningConnector(
+                stop ->
+                    new KafkaSource(
+                        settings,
+                        false,
+                        /* skipsTruncationCheck= */ true,
+                        client,
+                        fixture.broker.getClients(),
+                        stop))
+            .close();
+      }
+      copyGroup(client, "first", "test");
+      fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      sendPings(fixture.broker, topic, 1, 1);
 
-    try (var source = startSource(fixture.client, "test")) {
-      source.expectWhileRunning("3 further events", () -> fixture.readEventCount(topic) >= 5);
+      try (var source = startSource(client, "test")) {
+        source.expectWhileRunning(
+            "3 further events", () -> KafkaFixture.readEventCount(client, topic) >= 5);
+      }
+      assertThat(KafkaFixture.readEventCount(client, topic)).as("event count").isEqualTo(5);
     }
-    assertThat(fixture.readEventCount(topic)).as("event count").isEqualTo(5);
   }
 
   @Test
-  void earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost() throws Exception {
-    KafkaClients clients = fixture.broker.getClients();
-    var first = new SourceSettings("first", topic, "shipment", SourceSettings.Start.EARLIEST, null);
-    try (var source =
-        new RunningConnector(
-            stop -> new KafkaSource(first, false, fixture.client, clients, stop))) {
-      source.expectWhileRunning(
-          "the events", () -> fixture.readEventCount(topic) == OLD_RECORD_COUNT);
-    }
-    copyGroup("first", topic);
-    fixture
-        .admin
-        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
-        .all()
-        .get();
+  void earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = startRecoveredCluster(directory);
+        var client = DockslipClient.connect(cluster.getClientAddresses())) {
+      KafkaClients clients = fixture.broker.getClients();
+      var first =
+          new SourceSettings("first", topic, "shipment", SourceSettings.Start.EARLIEST, null);
+      try (var source =
+          new RunningConnector(stop -> new KafkaSource(first, false, client, clients, stop))) {
+        source.expectWhileRunning(
+            "the events", () -> KafkaFixture.readEventCount(client, topic) == OLD_RECORD_COUNT);
+      }
+      copyGroup(client, "first", topic);
+      fixture
+          .admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+          .all()
+          .get();
 
-    try (var source = RunningConnector.startSource(topic, fixture.client, clients)) {
-      source.expectFailure(
-          "offsets 0 to 1 .* were deleted", () -> fixture.readEventCount(topic) > OLD_RECORD_COUNT);
+      try (var source = RunningConnector.startSource(topic, client, clients)) {
+        source.expectFailure(
+            "offsets 0 to 1 .* were deleted",
+            () -> KafkaFixture.readEventCount(client, topic) > OLD_RECORD_COUNT);
+      }
     }
   }
 
-  private void copyGroup(String fromName, String toName) throws Exception {
-    String groupPrefix = "dockslip/" + fixture.client.getPlacement().clusterId() + "/";
+  /** As in a cluster that is founded again with the same id, which has lost nothing. */
+  @Test
+  void firstRunIgnoresTheGroupUnlessTheClusterWasRestored() throws Exception {
+    startSource(fixture.client, "first").close();
+    copyGroup(fixture.client, "first", "test");
+    sendPings(fixture.broker, topic, 0, 2);
+
+    startSource(fixture.client, "test").close();
+    sendPings(fixture.broker, topic, 0, 1);
+
+    expectOneEvent(fixture.client);
+  }
+
+  private static LocalCluster startRecoveredCluster(Path directory) throws Exception {
+    LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start();
+    try {
+      restoreNode(cluster.getNodes().getFirst(), directory.resolve("original"));
+      cluster.startAndRecover();
+      return cluster;
+    } catch (Exception exception) {
+      cluster.close();
+      throw exception;
+    }
+  }
+
+  private void copyGroup(DockslipClient client, String fromName, String toName) throws Exception {
+    String groupPrefix = "dockslip/" + client.getPlacement().clusterId() + "/";
     var offsets =
         fixture
             .admin
