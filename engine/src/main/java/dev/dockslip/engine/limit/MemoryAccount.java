@@ -21,6 +21,16 @@ public final class MemoryAccount {
     return usedBytes;
   }
 
+  /** Returns the part of the budget that is reserved for this account. */
+  public long getReservedBytes() {
+    return budget.sharedBytes() / Math.max(1, budget.accountCount().get());
+  }
+
+  /** Returns the free part of what all accounts share, which is negative once that is exceeded. */
+  public long getFreeSharedBytes() {
+    return budget.sharedBytes() - budget.usedBytes().get();
+  }
+
   public synchronized void addBytes(long byteCount) {
     if (!isClosed) {
       usedBytes += byteCount;

@@ -69,11 +69,15 @@ final class CommitQueue {
     List<Entry> entries = entriesRead;
     entriesRead = List.of();
     if (entries.isEmpty() || entries.getFirst().index() != deliveredIndex + 1) {
-      entries = storage.readCached(deliveredIndex + 1, commitIndex, MAX_BATCH_BYTES);
+      long maxBytes =
+          Math.max(unappliedMemory.getReservedBytes(), unappliedMemory.getFreeSharedBytes());
+      entries = storage.readCached(deliveredIndex + 1, commitIndex, limitBatchBytes(maxBytes));
     }
     if (entries.isEmpty()) {
       isReading = true;
-      storage.read(deliveredIndex + 1, commitIndex, MAX_BATCH_BYTES, this::onEntriesRead);
+      // Every replica may read at once, and none is charged before its entries are delivered.
+      int maxBytes = limitBatchBytes(unappliedMemory.getReservedBytes());
+      storage.read(deliveredIndex + 1, commitIndex, maxBytes, this::onEntriesRead);
       return entries;
     }
     long byteCount = Entry.sumSizes(entries);
@@ -119,6 +123,10 @@ final class CommitQueue {
 
   void close() {
     unappliedMemory.close();
+  }
+
+  private static int limitBatchBytes(long byteCount) {
+    return Math.clamp(byteCount, 1, MAX_BATCH_BYTES);
   }
 
   private void onEntriesRead(List<Entry> entries) {

@@ -27,6 +27,7 @@ abstract class ClusterScenario {
   final List<TestNode> nodes = new ArrayList<>();
   final SplittableRandom random = new SplittableRandom(1);
   Placement placement;
+  long bufferBytes = 1 << 30;
 
   /** Creates stopped nodes with empty disks. Every node replicates every partition. */
   void createCluster(int nodeCount, int partitionCount) {
@@ -146,7 +147,7 @@ abstract class ClusterScenario {
                   random,
                   logStore,
                   stateStore,
-                  new MemoryBudgets(1 << 30),
+                  new MemoryBudgets(bufferBytes),
                   task -> clock.schedule(backgroundDelayMillis * FakeClock.MILLISECOND, task),
                   /* archive= */ null,
                   cause -> fatalErrorHandler.accept(cause)),
