@@ -55,6 +55,24 @@ class RestCallTest {
   }
 
   @Test
+  void refusalOfTheHeaderRepeatsInAReplay() {
+    TestRuntime runtime =
+        startRuntime(
+            new ServiceEndpoint.Http(PAYMENTS_URI),
+            (context, _) -> {
+              try {
+                context.call("hold", PAYMENTS, KEYED_REQUEST);
+              } catch (IllegalArgumentException _) {
+                context.emit(HOLDS, context.call("hold", PAYMENTS, RestRequest.post("/holds")));
+              }
+            });
+
+    runtime.submit(KEYS, "key", "checkout");
+
+    assertThat(runtime.getEmits(HOLDS)).containsExactly(new Hold("hold-1", "token"));
+  }
+
+  @Test
   void responseOfAFakeIsRedactedAsOnANode() {
     TestRuntime runtime =
         startRuntime(

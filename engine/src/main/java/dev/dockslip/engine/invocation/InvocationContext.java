@@ -13,6 +13,7 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.MapState;
 import dev.dockslip.api.Output;
+import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.StoredMap;
@@ -484,7 +485,7 @@ public final class InvocationContext implements Context {
     ServiceEndpoint endpoint =
         requireNonNull(application.services().get(service.name())).endpoint();
     EncodedRequest<Q> encoded = EncodedRequest.encode(service.requestCodec(), request, endpoint);
-    if (!calls.isReplaying()) {
+    if (request instanceof RestRequest && !calls.isNextInJournal(encoded)) {
       encoded.checkHeaders(endpoint);
     }
     return encoded;
