@@ -62,3 +62,24 @@ Three alternating runs of `fleet` for 45 s on one idle machine, with `--rate 150
 | Commit p99, ms | 601; 543; 678 | 4,526; 2,009; 3,740 |
 | Latest timer, ms | 961; 933; 1,484 | 4,600; 4,305; **6,029** |
 | Time that the vCPUs waited for their host, s | 20; 58; 39 | 218; 5; 39 |
+
+## Format 5, first fixes
+
+`103c1311` and `bf2e2149` alternated three times on one 32-vCPU AMD EPYC machine, the release first. Every run was verified.
+
+```sh
+bin/bench --workload fleet --server-cores 0-7 --client-cores 8-15 --read-back-interval 2000 --rate max --nominal-rate 380000 --duration 40
+```
+
+| measure | `103c1311` | `bf2e2149` |
+| --- | --- | --- |
+| Events/s | 252,296; 254,004; 266,114 | 288,886; 376,951; 324,735 |
+| CPU per event, µs | 28.8; 30.4; 29.2 | 26.0; 20.5; 23.6 |
+| Commit p99, ms | 893; 1,133; 922 | 1,128; 460; 672 |
+| Latest timer, ms | 1,585; 2,062; 1,564 | 2,988; 1,098; 1,585 |
+| Disk bytes per event | 1,062; 1,032; 1,046 | 1,006; 1,021; 1,006 |
+| Host wait, s | 71; 6; 6 | 75; 18; 37 |
+
+The fixes show no cost here. We claim no gain either: none aimed at this path, the release had reached 374,000 to 396,000 on another host, and we did not trace the
+difference. The candidates are the followers' larger checkpoints and the host's state. HTTP batches, an archive, `erasure.deadline`, splits and a restart's
+catch-up were not measured. Each bug's file has the costs that follow from its design.
