@@ -52,12 +52,8 @@ final class Bench {
             measureAndVerify(
                 options.remote.requireConfiguration(options.remote.addresses), null, directory);
       } else {
-        try (LocalCluster cluster = startCluster(directory, services.getUri())) {
-          results =
-              measureAndVerify(
-                  new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS),
-                  cluster,
-                  directory);
+        try (LocalCluster cluster = createCluster(directory, services.getUri())) {
+          results = measureAndVerify(startNodes(cluster), cluster, directory);
           // A profiler writes its output when its JVM exits normally.
           cluster.getNodes().parallelStream().forEach(LocalNode::stop);
         }
@@ -88,8 +84,8 @@ final class Bench {
         workloadRun.getServiceBehaviors());
   }
 
-  private LocalCluster startCluster(RunDirectory directory, URI servicesUri) {
-    progress.println("Starting three nodes in " + directory.getClusterDirectory());
+  private LocalCluster createCluster(RunDirectory directory, URI servicesUri) {
+    progress.println("Starting the nodes in " + directory.getClusterDirectory());
     LocalClusterBuilder builder =
         LocalCluster.builder(directory.getClusterDirectory())
             .applicationProperty(FreightApplication.SERVICES_URL, servicesUri.toString())
@@ -101,7 +97,17 @@ final class Bench {
     Optional.ofNullable(options.serverCores).ifPresent(builder::cores);
     Optional.ofNullable(options.partitionCount).ifPresent(builder::partitionCount);
     Optional.ofNullable(options.basePort).ifPresent(builder::basePort);
-    return builder.start();
+    Optional.ofNullable(options.nodeCount).ifPresent(builder::nodeCount);
+    return builder.create();
+  }
+
+  private ClientConfiguration startNodes(LocalCluster cluster)
+      throws IOException, InterruptedException {
+    if (options.usesTls) {
+      return SecuredCluster.startNodes(cluster);
+    }
+    cluster.start();
+    return new ClientConfiguration(cluster.getClientAddresses(), ClientSettings.DEFAULTS);
   }
 
   private List<RateResult> measureAndVerify(
@@ -110,6 +116,8 @@ final class Bench {
       RunDirectory directory)
       throws IOException, InterruptedException {
     return workloadRun.measureAndVerify(
-        new MeasuredCluster(clientConfiguration, cluster, options.killSeconds), directory);
+        new MeasuredCluster(
+            clientConfiguration, cluster, options.killSeconds, options.countsSystemCalls),
+        directory);
   }
 }

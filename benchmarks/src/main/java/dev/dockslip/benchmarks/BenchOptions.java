@@ -198,8 +198,22 @@ final class BenchOptions {
       names = "--server-cores",
       paramLabel = "LIST",
       description =
-          "Pins the three nodes together, as in 0-7, or each by itself, as in 0-1/2-3/4-5 (default: the generator's cores).")
+          "Pins the nodes together, as in 0-7, or each by itself, as in 0-1/2-3/4-5 (default: the generator's cores).")
   @Nullable String serverCores;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "The local nodes (default: 3).")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--tls",
+      description = "Secures the local cluster, for --interface java or java_single.")
+  boolean usesTls;
+
+  @Option(
+      names = "--system-calls",
+      description =
+          "Counts the local nodes' system calls with Linux's perf, which slows each call slightly.")
+  boolean countsSystemCalls;
 
   @Option(
       names = "--partitions",
@@ -339,8 +353,17 @@ final class BenchOptions {
         && (clientInterface == ClientInterface.HTTP || clientInterface == ClientInterface.NDJSON)) {
       throw new IllegalArgumentException("--addresses needs --http-urls for this --interface");
     }
+    boolean usesJavaClient =
+        clientInterface == ClientInterface.JAVA || clientInterface == ClientInterface.JAVA_SINGLE;
+    if (usesTls && (!usesJavaClient || killSeconds != null)) {
+      throw new IllegalArgumentException(
+          "--tls needs --interface java or java_single, and excludes --kill-at");
+    }
     boolean hasLocalOption =
         serverCores != null
+            || nodeCount != null
+            || usesTls
+            || countsSystemCalls
             || partitionCount != null
             || basePort != null
             || killSeconds != null
@@ -348,7 +371,7 @@ final class BenchOptions {
             || !serverSettings.isEmpty();
     if (remote != null && hasLocalOption) {
       throw new IllegalArgumentException(
-          "--addresses excludes --partitions, --base-port, --kill-at and the --server options");
+          "--addresses excludes --nodes, --tls, --system-calls, --partitions, --base-port, --kill-at and the --server options");
     }
   }
 

@@ -151,6 +151,11 @@ public record BenchReport(
       appendRow(table, "  max resident", "%s MiB", usage.maxRssMibByNode());
       appendRow(table, "  disk space", "%s MiB", usage.diskMibOverTime());
       appendRow(table, "  CPU us", "%s", usage.cpuUsByThreadGroup());
+      appendRow(table, "  switches", "%s", usage.contextSwitchesPerEvent());
+      appendRow(table, "  TCP segments", "%s", usage.tcpSegmentsPerEvent());
+      if (!usage.systemCallsPerEvent().isEmpty()) {
+        appendRow(table, "  system calls", "%s", usage.systemCallsPerEvent());
+      }
     }
     secondaryFigures.forEach((name, value) -> appendRow(table, "", "%s %s", name, value));
     appendRow(table, "verified", "%s", "state, emits and calls of every key");

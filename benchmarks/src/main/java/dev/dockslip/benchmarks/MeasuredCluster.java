@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
 record MeasuredCluster(
     ClientConfiguration clientConfiguration,
     @Nullable LocalCluster localCluster,
-    @Nullable Integer killSeconds) {
+    @Nullable Integer killSeconds,
+    boolean countsSystemCalls) {
 
   /** Returns the nodes' processes, or none if they are remote or one will be replaced. */
   List<ServerProcess> listServers() {
     return localCluster == null || killSeconds != null
         ? List.of()
-        : localCluster.getNodes().stream().map(MeasuredCluster::findProcess).toList();
+        : localCluster.getNodes().stream().map(this::findProcess).toList();
   }
 
   /** Schedules the kill and the restart, if there are any. */
@@ -42,9 +43,9 @@ record MeasuredCluster(
                 localCluster, clientConfiguration, options, killSeconds, progress, violations));
   }
 
-  private static ServerProcess findProcess(LocalNode node) {
+  private ServerProcess findProcess(LocalNode node) {
     node.checkAlive();
     return new ServerProcess(
-        ProcessHandle.of(node.getPid()).orElseThrow(), node.getDataDirectory());
+        ProcessHandle.of(node.getPid()).orElseThrow(), node.getDataDirectory(), countsSystemCalls);
   }
 }

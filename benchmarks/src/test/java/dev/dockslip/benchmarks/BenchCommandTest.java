@@ -208,6 +208,23 @@ class BenchCommandTest {
   }
 
   @Test
+  void securedFleetWithSeveralConsumersIsVerified() {
+    CommandRun run =
+        runLocalBench(
+            "--workload=fleet",
+            "--rate=500",
+            "--producers=10",
+            "--nodes=1",
+            "--tls",
+            "--consumers=3");
+
+    assertThat(run.exitStatus()).as(run.toString()).isZero();
+    JsonNode report = run.parseJsonLines().getLast();
+    assertThat(report.get("verified").asBoolean()).isTrue();
+    assertThat(report.get("max_rss_mib_by_node").size()).isEqualTo(1);
+  }
+
+  @Test
   void fleetGeneratorsWaitForGrowthAndVerifyTheWholeRun() {
     int firstPort = LoopbackPorts.reserveRange(2);
     try (LocalCluster cluster =
@@ -219,7 +236,7 @@ class BenchCommandTest {
             .applicationProvider(FleetApplication.class)
             .applicationProperty(
                 FleetApplication.RULES,
-                new FleetRules(180_000, true, 8, false, 0, 2, 0, 0).formatJson())
+                new FleetRules(180_000, true, 8, false, 0, 2, 1, 0, 0).formatJson())
             .applicationProperty(
                 FreightApplication.SERVICES_URL,
                 "http://127.0.0.1:%d,http://127.0.0.1:%d".formatted(firstPort, firstPort + 1))
@@ -271,7 +288,7 @@ class BenchCommandTest {
             "--print-rules");
 
     assertThat(FleetRules.parseJson(run.parseJsonLines().getFirst().toString()))
-        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2, 0, 0));
+        .isEqualTo(new FleetRules(180_000, true, 8, false, 0, 2, 1, 0, 0));
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.dockslip.benchmarks.fleet.verify.StoredShipment;
 import dev.dockslip.benchmarks.load.EmitReader;
 import dev.dockslip.benchmarks.load.EventSubmitter;
 import dev.dockslip.benchmarks.load.ManyProducersSubmitter;
+import dev.dockslip.benchmarks.load.ReaderGroup;
 import dev.dockslip.benchmarks.load.Rendezvous;
 import dev.dockslip.benchmarks.load.SubscriptionReader;
 import dev.dockslip.benchmarks.workload.GeneratorId;
@@ -16,6 +17,7 @@ import dev.dockslip.client.StateReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reaches a Dockslip cluster through the Java client. */
 public record DockslipFleet(
@@ -36,8 +38,14 @@ public record DockslipFleet(
 
   @Override
   public EmitReader createEmitReader(Consumer<FleetUpdate> listener) {
-    return new SubscriptionReader(
-        configuration, FleetApplication.Endpoints.of(generator.index()).updates(), listener);
+    return new ReaderGroup(
+        IntStream.range(0, options.consumerCount)
+            .mapToObj(
+                index ->
+                    FleetApplication.Endpoints.of(index * generator.count() + generator.index()))
+            .<EmitReader>map(
+                endpoints -> new SubscriptionReader(configuration, endpoints.updates(), listener))
+            .toList());
   }
 
   @Override

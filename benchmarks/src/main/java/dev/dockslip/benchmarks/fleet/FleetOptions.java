@@ -29,6 +29,13 @@ public final class FleetOptions {
       description = "Named producers, spread over the senders (default: ${DEFAULT-VALUE}).")
   int producerCount = 200;
 
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description =
+          "Consumers, each with its own client, output and pair of services (default: ${DEFAULT-VALUE}).")
+  int consumerCount = 1;
+
   @Option(names = "--no-calls", description = "Calls neither service.")
   boolean omitsCalls;
 
@@ -116,6 +123,7 @@ public final class FleetOptions {
     }
     OptionRanges.checkRange("--nominal-rate", getNominalRate(rates), 1, 99_999_999);
     OptionRanges.checkRange("--producers", producerCount, senderCount, 100_000);
+    OptionRanges.checkRange("--consumers", consumerCount, 1, 64);
     OptionRanges.checkRange(
         "--untouched-values", untouchedValueCount, 0, FleetApplication.MAX_DOCUMENT_COUNT);
     OptionRanges.checkRange("--hub-call-interval", hubCallInterval, 0, 1_000_000);

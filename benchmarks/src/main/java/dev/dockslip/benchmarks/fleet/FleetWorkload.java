@@ -101,6 +101,7 @@ public final class FleetWorkload {
             options.largeValueBytes > 0,
             options.maxListLength,
             generator.count(),
+            options.consumerCount,
             options.hubCallInterval,
             options.laneCount);
   }
@@ -154,7 +155,7 @@ public final class FleetWorkload {
         ServiceName.TEXTS,
         Behavior.HEALTHY
             .withLatencyMs(TEXT_LATENCY_MS)
-            .withMaxRatePerSecond(rules.maxTextsPerSecond()));
+            .withMaxRatePerSecond(rules.maxTextsPerSecond() * rules.consumerCount()));
   }
 
   public String formatEventId(int sequence) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  */
 final class Sender implements AutoCloseable {
   private static final long IDLE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final int MAX_LOOKAHEAD_COUNT = 64;
 
   private final EventSource source;
   private final Violations violations;
@@ -45,7 +46,7 @@ final class Sender implements AutoCloseable {
       int releasedCount =
           phase.schedule.releaseEvents(phase.getElapsedNanos(), phase.acknowledgedCount.sum());
       if (visitedCount == releasedCount) {
-        LockSupport.parkNanos(IDLE_NANOS);
+        LockSupport.parkNanos(computeIdleNanos(phase, visitedCount));
       }
       while (visitedCount < releasedCount) {
         int count = Math.min(keyIndexes.length, releasedCount - visitedCount);
@@ -53,6 +54,22 @@ final class Sender implements AutoCloseable {
         visitedCount += count;
       }
     }
+  }
+
+  /**
+   * Returns how long this sender has nothing to send. Many senders at a low rate would otherwise
+   * spend more CPU time on polling than the servers on the events.
+   */
+  private long computeIdleNanos(Phase phase, int visitedCount) {
+    if (!(phase.schedule instanceof Schedule.OpenLoop)) {
+      return IDLE_NANOS;
+    }
+    int index = visitedCount;
+    while (index - visitedCount < MAX_LOOKAHEAD_COUNT
+        && !ownKeyIndexes.get(source.getKeyIndex(phase.firstSequence + index))) {
+      index++;
+    }
+    return Math.max(IDLE_NANOS, phase.schedule.getDueNanos(index) - phase.getElapsedNanos());
   }
 
   /** Draws all {@code count} keys first, so that the cache misses of the draws overlap. */

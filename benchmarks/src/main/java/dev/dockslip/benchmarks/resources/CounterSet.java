@@ -2,6 +2,7 @@ package dev.dockslip.benchmarks.resources;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,11 @@ final class CounterSet<K> {
     values.forEach((key, value) -> increases.put(key, value - initialValues.getOrDefault(key, 0L)));
   }
 
-  Map<K, Long> getIncreases() {
-    return increases;
+  /** Returns the sums of the increases by {@code classifier}. */
+  Map<String, Long> sumIncreases(Function<K, String> classifier) {
+    Map<String, Long> sums = new HashMap<>();
+    increases.forEach((key, increase) -> sums.merge(classifier.apply(key), increase, Long::sum));
+    return sums;
   }
 
   /** Returns the sum of the increases over {@code divisor}, or null if there was no counter. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongBiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,16 +21,11 @@ record LinuxCounters(List<Long> pids) {
   private static final Pattern THREAD_STAT =
       Pattern.compile("\\((.*)\\)(?: \\S+){11} (\\d+) (\\d+)");
 
-  /** The local address, peer address and owner in a line of {@code ss}. */
-  private static final Pattern SOCKET = Pattern.compile("(\\S+)\\s+(\\S+)\\s+users:.*?pid=(\\d+)");
-
-  private static final Pattern RECEIVED_BYTES = Pattern.compile("bytes_received:(\\d+)");
+  private static final Pattern CONTEXT_SWITCHES =
+      Pattern.compile("voluntary_ctxt_switches:\\s+(\\d+)");
 
   /** A thread, and its name without numbers. */
   record ThreadId(String id, String group) {}
-
-  /** One end of a TCP connection. */
-  record Socket(String localAddress, String peerAddress) {}
 
   /** Returns {@code field} of {@code /proc/PID/io}, by process id. */
   Map<Long, Long> readIoBytes(String field) {
@@ -45,54 +41,38 @@ record LinuxCounters(List<Long> pids) {
   }
 
   Map<ThreadId, Long> readThreadCpuMicros() {
-    Map<ThreadId, Long> micros = new HashMap<>();
+    return readThreadCounters(
+        (_, stat) ->
+            (Long.parseLong(stat.group(2)) + Long.parseLong(stat.group(3)))
+                * MICROS_PER_CLOCK_TICK);
+  }
+
+  /** Returns the sum of each thread's voluntary and involuntary context switches. */
+  Map<ThreadId, Long> readContextSwitches() {
+    return readThreadCounters(
+        (directory, _) ->
+            CONTEXT_SWITCHES
+                .matcher(readIfPresent(directory.resolve("status")))
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum());
+  }
+
+  /** Applies {@code reader} to each thread's directory and the match of its {@code stat} file. */
+  private Map<ThreadId, Long> readThreadCounters(ToLongBiFunction<Path, Matcher> reader) {
+    Map<ThreadId, Long> counters = new HashMap<>();
     for (long pid : pids) {
       for (File task :
           requireNonNullElse(new File("/proc/" + pid + "/task").listFiles(), new File[0])) {
         Matcher stat = THREAD_STAT.matcher(readIfPresent(task.toPath().resolve("stat")));
         if (stat.find()) {
-          long ticks = Long.parseLong(stat.group(2)) + Long.parseLong(stat.group(3));
           String group = stat.group(1).replaceAll("[-#]\\d+|[-#]$", "");
-          micros.put(new ThreadId(task.getName(), group), ticks * MICROS_PER_CLOCK_TICK);
+          counters.put(
+              new ThreadId(task.getName(), group), reader.applyAsLong(task.toPath(), stat));
         }
       }
     }
-    return micros;
-  }
-
-  /** Returns the bytes received by each socket whose two ends both belong to the processes. */
-  Map<Socket, Long> readPeerBytes() throws InterruptedException {
-    String table;
-    try {
-      table = Tools.runTool("ss", "--tcp", "--info", "--numeric", "--processes", "--oneline");
-    } catch (IOException _) {
-      // ss is part of Linux's iproute2.
-      return Map.of();
-    }
-    Map<Socket, Long> bytes = new HashMap<>();
-    for (String line : table.lines().toList()) {
-      Matcher socket = SOCKET.matcher(line);
-      if (socket.find() && pids.contains(Long.valueOf(socket.group(3)))) {
-        Matcher received = RECEIVED_BYTES.matcher(line);
-        bytes.put(
-            new Socket(unmapAddress(socket.group(1)), unmapAddress(socket.group(2))),
-            received.find() ? Long.parseLong(received.group(1)) : 0);
-      }
-    }
-    bytes
-        .keySet()
-        .removeIf(
-            socket ->
-                !bytes.containsKey(
-                    new Socket(
-                        /* localAddress= */ socket.peerAddress(),
-                        /* peerAddress= */ socket.localAddress())));
-    return bytes;
-  }
-
-  /** Converts an IPv4-mapped IPv6 address to IPv4, which the other end may use. */
-  private static String unmapAddress(String address) {
-    return address.replaceFirst("\\[::ffff:(.*)]", "$1");
+    return counters;
   }
 
   /** Returns an empty string for a file that does not exist, as after its thread has ended. */

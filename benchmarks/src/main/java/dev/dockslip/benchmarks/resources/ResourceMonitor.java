@@ -28,12 +28,15 @@ public final class ResourceMonitor {
   private final CounterSet<Long> writtenBytes;
   private final CounterSet<Long> readBytes;
   private final CounterSet<LinuxCounters.ThreadId> cpuMicros;
-  private final CounterSet<LinuxCounters.Socket> peerBytes;
+  private final CounterSet<LinuxCounters.ThreadId> contextSwitches;
+  private final CounterSet<SocketTable.Socket> peerBytes;
+  private final CounterSet<SocketTable.SegmentCounter> segments;
   private final long[] rssMib;
   private final long[] maxRssMib;
   private final List<Long> diskMib = new ArrayList<>();
   private final long startNanos = System.nanoTime();
   private long sampledNanos;
+  private Map<String, Long> systemCalls = Map.of();
 
   private ResourceMonitor(List<ServerProcess> servers) throws InterruptedException {
     this.servers = servers;
@@ -41,7 +44,10 @@ public final class ResourceMonitor {
     writtenBytes = new CounterSet<>(counters.readIoBytes("write_bytes"));
     readBytes = new CounterSet<>(counters.readIoBytes("read_bytes"));
     cpuMicros = new CounterSet<>(counters.readThreadCpuMicros());
-    peerBytes = new CounterSet<>(counters.readPeerBytes());
+    contextSwitches = new CounterSet<>(counters.readContextSwitches());
+    SocketTable sockets = SocketTable.readTable(counters.pids());
+    peerBytes = new CounterSet<>(sockets.getPeerBytes());
+    segments = new CounterSet<>(sockets.getSegmentCounts());
     rssMib = new long[servers.size()];
     maxRssMib = new long[servers.size()];
   }
@@ -57,7 +63,14 @@ public final class ResourceMonitor {
             () -> {
               Thread.sleep(warmUp);
               ResourceMonitor monitor = new ResourceMonitor(servers);
+              SystemCallCounter callCounter =
+                  servers.getFirst().countsSystemCalls()
+                      ? new SystemCallCounter(monitor.counters.pids(), duration)
+                      : null;
               monitor.takeSamples(duration.toNanos());
+              if (callCounter != null) {
+                monitor.systemCalls = callCounter.awaitCounts();
+              }
               return monitor;
             });
     Thread.ofPlatform().name("bench-resources").daemon().start(task);
@@ -73,13 +86,8 @@ public final class ResourceMonitor {
 
   private ResourceUsage computeUsage(long eventsPerSecond) {
     double eventCount = sampledNanos / 1e9 * eventsPerSecond;
-    Map<String, Double> cpuByGroup = new TreeMap<>();
-    cpuMicros
-        .getIncreases()
-        .forEach(
-            (thread, micros) -> cpuByGroup.merge(thread.group(), micros / eventCount, Double::sum));
-    cpuByGroup.replaceAll((_, micros) -> Math.round(micros * 100) / 100.0);
-    cpuByGroup.values().removeIf(micros -> micros == 0);
+    Map<String, Long> switches = contextSwitches.sumIncreases(LinuxCounters.ThreadId::group);
+    switches.put("total", switches.values().stream().mapToLong(Long::longValue).sum());
     return new ResourceUsage(
         Arrays.stream(rssMib).sum(),
         diskMib.getLast(),
@@ -88,7 +96,18 @@ public final class ResourceMonitor {
         writtenBytes.divideTotal(eventCount),
         readBytes.divideTotal(eventCount),
         peerBytes.divideTotal(eventCount),
-        cpuByGroup);
+        divideCounts(cpuMicros.sumIncreases(LinuxCounters.ThreadId::group), eventCount),
+        divideCounts(switches, eventCount),
+        divideCounts(segments.sumIncreases(SocketTable.SegmentCounter::group), eventCount),
+        divideCounts(systemCalls, eventCount));
+  }
+
+  /** Returns the quotients with three decimals, without those that round to 0. */
+  private static Map<String, Double> divideCounts(Map<String, Long> counts, double divisor) {
+    Map<String, Double> quotients = new TreeMap<>();
+    counts.forEach((name, count) -> quotients.put(name, Math.round(count / divisor * 1e3) / 1e3));
+    quotients.values().removeIf(quotient -> quotient == 0);
+    return quotients;
   }
 
   private void takeSamples(long durationNanos) throws IOException, InterruptedException {
@@ -100,7 +119,10 @@ public final class ResourceMonitor {
       writtenBytes.addSample(counters.readIoBytes("write_bytes"));
       readBytes.addSample(counters.readIoBytes("read_bytes"));
       cpuMicros.addSample(counters.readThreadCpuMicros());
-      peerBytes.addSample(counters.readPeerBytes());
+      contextSwitches.addSample(counters.readContextSwitches());
+      SocketTable sockets = SocketTable.readTable(counters.pids());
+      peerBytes.addSample(sockets.getPeerBytes());
+      segments.addSample(sockets.getSegmentCounts());
       sampleFootprint();
     }
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param diskBytesPerEvent the bytes written to storage
  * @param peerBytesPerEvent the TCP payload that the servers sent to each other
  * @param cpuUsByThreadGroup the CPU time per event, by thread name without its numbers
+ * @param contextSwitchesPerEvent by the same thread groups, and their {@code total}
+ * @param tcpSegmentsPerEvent by the role of the connection's other end
+ * @param systemCallsPerEvent by kind; empty unless {@link ServerProcess#countsSystemCalls}
  */
 @SnakeCaseJson
 public record ResourceUsage(
@@ -26,4 +29,7 @@ public record ResourceUsage(
     @Nullable Long diskBytesPerEvent,
     @Nullable Long diskReadBytesPerEvent,
     @Nullable Long peerBytesPerEvent,
-    Map<String, Double> cpuUsByThreadGroup) {}
+    Map<String, Double> cpuUsByThreadGroup,
+    Map<String, Double> contextSwitchesPerEvent,
+    Map<String, Double> tcpSegmentsPerEvent,
+    Map<String, Double> systemCallsPerEvent) {}

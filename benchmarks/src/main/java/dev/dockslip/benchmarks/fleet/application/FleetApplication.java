@@ -53,13 +53,13 @@ public final class FleetApplication implements ApplicationProvider {
   /** Replies to any event with the {@link FleetRules} of the node. */
   public static final KeyType<Boolean> RULES_QUERY = KeyType.of("rules-query", Boolean.class);
 
-  /** The output and the services of one generator's shipments. */
+  /** The output and the services of one consumer's shipments. */
   public record Endpoints(
       Output<FleetUpdate> updates,
       Service<ServiceRequest, Services.Confirmation> payments,
       Service<ServiceRequest, Services.Confirmation> texts) {
-    public static Endpoints of(int generatorIndex) {
-      String suffix = generatorIndex == 0 ? "" : "-" + generatorIndex;
+    public static Endpoints of(int index) {
+      String suffix = index == 0 ? "" : "-" + index;
       return new Endpoints(
           Output.of("updates" + suffix, FleetUpdate.class),
           Service.of("payments" + suffix, ServiceRequest.class, Services.Confirmation.class),
@@ -77,7 +77,8 @@ public final class FleetApplication implements ApplicationProvider {
               .formatted(
                   FreightApplication.SERVICES_URL, urls.length, rules.generatorCount(), RULES));
     }
-    List<Endpoints> allEndpoints = IntStream.range(0, urls.length).mapToObj(Endpoints::of).toList();
+    List<Endpoints> allEndpoints =
+        IntStream.range(0, urls.length * rules.consumerCount()).mapToObj(Endpoints::of).toList();
     Application.Builder builder =
         Application.builder()
             .addKeyType(SHIPMENTS, new FleetHandler(rules, allEndpoints))
@@ -85,8 +86,8 @@ public final class FleetApplication implements ApplicationProvider {
             .addKeyType(WorkloadApplication.REMINDERS, new ReminderHandler())
             .addOutput(WorkloadApplication.FIRED_REMINDERS, WorkloadApplication.SUBSCRIPTION)
             .addKeyType(WorkloadApplication.RENDEZVOUS, new RendezvousHandler());
-    for (int index = 0; index < urls.length; index++) {
-      URI uri = URI.create(urls[index].strip());
+    for (int index = 0; index < allEndpoints.size(); index++) {
+      URI uri = URI.create(urls[index % urls.length].strip());
       Endpoints endpoints = allEndpoints.get(index);
       builder
           .addOutput(endpoints.updates(), WorkloadApplication.SUBSCRIPTION)

@@ -21,11 +21,11 @@ final class FleetHandler implements KeyedHandler<FleetEvent> {
   private static final Attribute<Long> LANE = Attribute.ofInteger("lane");
 
   private final FleetRules rules;
-  private final List<FleetApplication.Endpoints> endpointsByGenerator;
+  private final List<FleetApplication.Endpoints> allEndpoints;
 
-  FleetHandler(FleetRules rules, List<FleetApplication.Endpoints> endpointsByGenerator) {
+  FleetHandler(FleetRules rules, List<FleetApplication.Endpoints> allEndpoints) {
     this.rules = rules;
-    this.endpointsByGenerator = endpointsByGenerator;
+    this.allEndpoints = allEndpoints;
   }
 
   @Override
@@ -96,7 +96,7 @@ final class FleetHandler implements KeyedHandler<FleetEvent> {
   }
 
   private FleetApplication.Endpoints findEndpoints(String key) {
-    return endpointsByGenerator.get(rules.findGeneratorIndex(key));
+    return allEndpoints.get(rules.findEndpointsIndex(key));
   }
 
   private void storeBooking(Context context, FleetEvent.Booking booking) {

@@ -10,9 +10,10 @@ import java.time.Duration;
  * The settings of the application, and the decisions that depend on them.
  *
  * @param milestonePeriodMs how long after its due time a milestone is due again
- * @param maxTextsPerSecond the rate limit of each generator's text service
+ * @param maxTextsPerSecond the rate limit of each text service
  * @param maxRouteLength the most positions in a {@link Route}; 0 to store none
  * @param generatorCount each generator has its own output and services
+ * @param consumerCount the outputs and pairs of services of each generator
  * @param hubCallInterval one in this many events of the first hub makes a call; 0 for none
  * @param laneCount the values of the search attribute {@code lane}; 0 to declare no attribute
  */
@@ -23,6 +24,7 @@ public record FleetRules(
     boolean revisesManifest,
     int maxRouteLength,
     int generatorCount,
+    int consumerCount,
     int hubCallInterval,
     int laneCount) {
   public static final int FIRINGS_PER_TEXT = 25;
@@ -43,9 +45,12 @@ public record FleetRules(
     return "milestone-" + milestoneIndex;
   }
 
-  /** Returns the index of the generator that has {@code key}. */
-  int findGeneratorIndex(String key) {
-    return generatorCount == 1 ? 0 : ShipmentIds.parseShipmentNumber(key) % generatorCount;
+  /**
+   * Returns the index of the endpoints of {@code key}, which is its generator's modulo their count.
+   */
+  int findEndpointsIndex(String key) {
+    int endpointsCount = generatorCount * consumerCount;
+    return endpointsCount == 1 ? 0 : ShipmentIds.parseShipmentNumber(key) % endpointsCount;
   }
 
   /** Returns whether an event calls the payment service: one in 100, except on hubs. */

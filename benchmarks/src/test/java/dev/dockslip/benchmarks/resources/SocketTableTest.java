@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("program:ss")
-class LinuxCountersTest {
+class SocketTableTest {
   @Test
   void countsEachByteBetweenTheProcessesOnce() throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
@@ -20,13 +20,18 @@ class LinuxCountersTest {
       server.getOutputStream().write(server.getInputStream().readNBytes(1_000), 0, 200);
       assertThat(client.getInputStream().readNBytes(200)).hasSize(200);
 
-      var bytesBySocket = new LinuxCounters(List.of(ProcessHandle.current().pid())).readPeerBytes();
+      SocketTable table = SocketTable.readTable(List.of(ProcessHandle.current().pid()));
 
       String clientAddress = "127.0.0.1:" + client.getLocalPort();
       String serverAddress = "127.0.0.1:" + server.getLocalPort();
-      assertThat(bytesBySocket)
-          .containsEntry(new LinuxCounters.Socket(serverAddress, clientAddress), 1_000L)
-          .containsEntry(new LinuxCounters.Socket(clientAddress, serverAddress), 200L);
+      assertThat(table.getPeerBytes())
+          .containsEntry(new SocketTable.Socket(serverAddress, clientAddress), 1_000L)
+          .containsEntry(new SocketTable.Socket(clientAddress, serverAddress), 200L);
+      assertThat(table.getSegmentCounts())
+          .containsEntry(
+              new SocketTable.SegmentCounter(
+                  new SocketTable.Socket(clientAddress, serverAddress), "peer_data_out"),
+              1L);
     }
   }
 }
