@@ -53,6 +53,7 @@ public final class CallQueues {
   private final Journal journal;
   private final CallTable table;
   private final CallResults results;
+  private final DeferredResultRuns deferredRuns;
   private final Map<QueueId, CallQueue> queues = new LinkedHashMap<>();
 
   /** The services that had open calls at the election, and that the application lacks. */
@@ -67,11 +68,16 @@ public final class CallQueues {
   private long committedSequence;
 
   /** Resumes the calls that earlier leaders left open. */
-  CallQueues(LeaderContext context, CallTable table, CallResults results) {
+  CallQueues(
+      LeaderContext context,
+      CallTable table,
+      CallResults results,
+      DeferredResultRuns deferredRuns) {
     this.context = context;
     this.journal = context.journal();
     this.table = table;
     this.results = results;
+    this.deferredRuns = deferredRuns;
     lastInheritedSequence = journal.getHeader().lastCallSequence;
     committedSequence = lastInheritedSequence;
     for (String service : context.application().services().keySet()) {
@@ -557,8 +563,11 @@ public final class CallQueues {
     }
 
     private void finishCall(AttemptResult.CallOutcome result) {
-      results.recordResult(
-          table.remove(queue.createKey(sequence)).withAttempts(getAttempts()), result);
+      StoredCall call = table.remove(queue.createKey(sequence)).withAttempts(getAttempts());
+      results.recordResult(call, result);
+      if (result instanceof AttemptResult.Definite definite) {
+        deferredRuns.addResult(call.keyId(), definite.body().length);
+      }
       journal.afterCommit(pendingCall::markResultCommitted);
       queue.removeFromWindow(this);
     }

@@ -19,7 +19,7 @@ final class CallDrain {
   private final LongSupplier remainingAttemptNanos;
   private final LongPredicate hasCommittableResult;
   private final BiConsumer<Boolean, Runnable> commitBarrier;
-  private boolean isActive;
+  private volatile boolean isActive;
   private long startNanos;
   private long attemptDeadlineNanos;
 
@@ -76,6 +76,11 @@ final class CallDrain {
 
   boolean allowsAttemptUntil(long endNanos) {
     return !isActive || endNanos - attemptDeadlineNanos < 0;
+  }
+
+  /** Thread-safe. */
+  boolean isActive() {
+    return isActive;
   }
 
   /** Returns whether the last attempt has ended, so that the term may end at once. Thread-safe. */

@@ -159,6 +159,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+  public boolean isDrainingCalls() {
+    return callDrain.isActive();
+  }
+
+  @Override
   public boolean isHandingOver() {
     return callDrain.isFinishing();
   }

@@ -29,6 +29,11 @@ public interface LeaderHost extends CallOwner {
   /** Runs {@code action} once the next proposal has committed, even after the end of this term. */
   default void runIfNextEntryCommits(Runnable action) {}
 
+  /** Returns whether a planned handover waits for call attempts or for their results. */
+  default boolean isDrainingCalls() {
+    return false;
+  }
+
   /** Returns whether a planned end of this term is imminent. */
   default boolean isHandingOver() {
     return false;

@@ -151,7 +151,7 @@ public final class PartitionProcessor {
     streams = new Streams(context);
     arrivals = new QueuedArrivals(clock.getTimeAt(clock.getNanoTime()));
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
-    calls = Calls.resume(context, keys);
+    calls = Calls.resume(context, keys, runQueue);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     starter =
         new InvocationStarter(
@@ -503,6 +503,7 @@ public final class PartitionProcessor {
     idleExpiry.tick(nowNanos);
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
+    calls.deferredRuns().releaseKeys();
     recorder.checkDetachedRuns(nowNanos, handledNanos);
     subscriptions.answerWaitingFetches();
     idempotencyKeys.expireEntries(nowNanos);

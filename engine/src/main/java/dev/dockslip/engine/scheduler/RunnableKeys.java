@@ -232,6 +232,28 @@ public final class RunnableKeys {
     addBackoff(new Backoff(keyId, endNanos, /* followsFailure= */ true));
   }
 
+  /** Holds a key back until {@link #releaseKey}. Returns false if it is held already. */
+  public boolean holdKey(KeyId keyId) {
+    if (isHeld(keyId)) {
+      return false;
+    }
+    backoffs.put(keyId, createEndlessBackoff(keyId));
+    dequeueKey(keyId);
+    return true;
+  }
+
+  /** Ends the effect of {@link #holdKey}, and expedites the key. */
+  public void releaseKey(KeyId keyId) {
+    if (backoffs.remove(keyId, createEndlessBackoff(keyId))) {
+      add(keyId);
+      expediteKey(keyId);
+    }
+  }
+
+  private static Backoff createEndlessBackoff(KeyId keyId) {
+    return new Backoff(keyId, /* endNanos= */ Long.MAX_VALUE, /* followsFailure= */ false);
+  }
+
   private void addBackoff(Backoff backoff) {
     backoffs.put(backoff.keyId(), backoff);
     backoffsByEnd.add(backoff);

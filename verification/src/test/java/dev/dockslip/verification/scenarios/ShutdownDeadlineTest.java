@@ -23,6 +23,8 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   private static final List<String> KEYS = createNames("key", 300);
   private static final Duration SLOW_LINK_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final int SLOW_LINK_RESPONSE_BYTES = 300_000;
+
   /** The 18 MB of results need 180 s at 100 KB/s. */
   private static final Duration SLOW_REPLICATION_TIMEOUT = Duration.ofSeconds(400);
 
@@ -163,6 +165,21 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   }
 
   @Test
+  void shutdownSendsEachResponseOnce() {
+    startCallsOnSlowLinks();
+    double bytesPerSecond = 1e6;
+    cluster.getNetwork().limitBandwidth(bytesPerSecond);
+    SimulatedNode leader = findLeader();
+
+    Duration duration = shutDownNodes(List.of(leader), () -> {});
+
+    restartAndAssertOneAttemptPerKey(leader);
+    double transferSeconds =
+        createSlowLinkKeys().size() * SLOW_LINK_RESPONSE_BYTES / bytesPerSecond;
+    assertThat(duration.toMillis() / 1e3).isBetween(transferSeconds, 1.25 * transferSeconds);
+  }
+
+  @Test
   void followersWaitWhileTheFirstResultsAreStillArriving() {
     startCallsOnSlowLinks();
     cluster.getNetwork().limitBandwidth(1e5);
@@ -178,7 +195,7 @@ class ShutdownDeadlineTest extends SimulatedScenario {
   /** All responses fit into memory, and a node's results need about 8 s to replicate. */
   private void startCallsOnSlowLinks() {
     services.latency = Duration.ofMillis(500);
-    byte[] randomBytes = new byte[225_000]; // Log entries are compressed.
+    byte[] randomBytes = new byte[SLOW_LINK_RESPONSE_BYTES / 4 * 3]; // Log entries are compressed.
     new SplittableRandom(1).nextBytes(randomBytes);
     startCalls(createSlowLinkKeys(), SLOW_LINK_TIMEOUT, Base64.getEncoder().encode(randomBytes));
     cluster.getNetwork().limitBandwidth(3e6);
