@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each event names all earlier lines of its key that are not known to be stored. The previous
  * line alone would not do: another request may have stored it without the lines before it.
+ *
+ * <p>That limits the lines of a key per commit, so a long queue starts with <em>probes</em>, until
+ * one finds a new line. A probe names itself as its predecessor. It therefore applies nothing,
+ * needs no order, and gets the outcome of a line that an earlier attempt has stored.
  */
 final class IdempotentBatchDelivery {
   /** How long lines wait for their processing, and how long refusals may last without progress. */
@@ -110,6 +114,7 @@ final class IdempotentBatchDelivery {
       KeyQueue queue =
           queuesByKey.computeIfAbsent(List.of(event.keyType(), event.key()), _ -> new KeyQueue());
       queue.lineIndexes.add(index);
+      queue.isProbing = queue.lineIndexes.size() > MAX_IN_FLIGHT_COUNT;
       readyQueues.add(queue);
     }
   }
@@ -160,9 +165,13 @@ final class IdempotentBatchDelivery {
   }
 
   private void submitNextLine(KeyQueue queue, Duration maxWait) {
-    List<String> previousKeys = queue.listUnstoredPredecessors();
-    int index = queue.lineIndexes.get(queue.nextIndex++);
+    int index = queue.lineIndexes.get(queue.nextIndex);
     Line line = lines.get(index);
+    boolean isProbe = queue.isProbing;
+    List<String> previousKeys =
+        isProbe ? List.of(requireNonNull(line.idempotencyKey())) : queue.listUnstoredPredecessors();
+    queue.nextIndex++;
+    queue.unansweredProbeCount += isProbe ? 1 : 0;
     CompletableFuture<Outcome> outcome;
     try {
       outcome =
@@ -184,12 +193,21 @@ final class IdempotentBatchDelivery {
                 waitingPermits.release();
               }
               unansweredCount--;
-              if (failure == null) {
+              queue.unansweredProbeCount -= isProbe ? 1 : 0;
+              Problem problem = failure == null ? null : Problem.fromFailure(failure);
+              boolean isNewLine =
+                  isProbe
+                      && problem != null
+                      && problem.getType() == ProblemType.PREDECESSOR_MISSING;
+              if (isNewLine) {
+                queue.isProbing = false;
+                queue.nextIndex = queue.firstUnstoredIndex;
+              } else if (problem == null) {
                 addOutcome(line, result);
               } else {
-                addRefusal(line, Problem.fromFailure(failure));
+                addRefusal(line, problem);
               }
-              if (!storedLineNumbers.get(line.number())) {
+              if (!isNewLine && !storedLineNumbers.get(line.number())) {
                 refusedQueues.add(queue);
                 readyQueues.remove(queue);
               } else if (!refusedQueues.contains(queue)) {
@@ -280,13 +298,19 @@ final class IdempotentBatchDelivery {
     private final List<Integer> lineIndexes = new ArrayList<>(1);
     private int firstUnstoredIndex;
     private int nextIndex;
+    private boolean isProbing;
+    private int unansweredProbeCount;
 
     /** Skips stored lines, and returns whether the line at {@code nextIndex} can be sent now. */
     boolean advanceToSendableLine() {
       firstUnstoredIndex = skipStoredLines(firstUnstoredIndex);
       nextIndex = skipStoredLines(nextIndex);
+      // The probes in flight double with each round trip, so a new batch costs only one.
       return nextIndex < lineIndexes.size()
-          && nextIndex - firstUnstoredIndex <= Limits.MAX_PREDECESSOR_COUNT;
+          && (isProbing
+              ? unansweredProbeCount <= firstUnstoredIndex
+              : unansweredProbeCount == 0
+                  && nextIndex - firstUnstoredIndex <= Limits.MAX_PREDECESSOR_COUNT);
     }
 
     List<String> listUnstoredPredecessors() {

@@ -11,7 +11,6 @@ import dev.dockslip.server.http.ApiResponse;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import dev.dockslip.server.ndjson.EventLineParser.Line;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,6 +87,30 @@ class IdempotentBatchDeliveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 700, 2999})
+  void linesAfterAStoredPrefixApplyInOrder(int prefixLength) {
+    for (int seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      payloadsByIdempotencyKey.clear();
+      appliedEventsByKey.clear();
+      List<String> expected = new ArrayList<>();
+      for (int index = 0; index < 3000; index++) {
+        String event = Integer.toString(index);
+        if (index < prefixLength || (index > prefixLength && random.nextInt(3) == 0)) {
+          payloadsByIdempotencyKey.put(event, event);
+        } else {
+          expected.add(event);
+        }
+      }
+      isRefused = _ -> random.nextInt(300) == 0;
+
+      assertThat(deliverBatch(createLines(3000, 1))).isCompleted();
+
+      assertThat(appliedEventsByKey.get("key-0")).as("seed %d", seed).isEqualTo(expected);
+    }
+  }
+
   @Test
   void refusedLineIsRepeatedUntilTheTimeout() {
     isRefused = _ -> loop.getNanoTime() < TIMEOUT.minusMillis(200).toNanos();
@@ -120,7 +143,6 @@ class IdempotentBatchDeliveryTest {
 
   /** The Python and TypeScript clients abandon an attempt after 30 s, and start again at line 1. */
   @Test
-  @ExpectedFailure(bugs = "CONN2-F3", message = "duration of the repeated batch")
   void repeatOfTheLargestBatchOfOneKeyEndsWithinAnAttempt() {
     commitLatency = Duration.ofMillis(24);
     List<Line> lines = createLines(/* lineCount= */ 100_000, /* keyCount= */ 1);
