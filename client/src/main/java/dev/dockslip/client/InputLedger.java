@@ -72,6 +72,10 @@ final class InputLedger {
     return acceptedPosition;
   }
 
+  long getLastBatchedPosition() {
+    return lastBatchedPosition;
+  }
+
   Collection<InputBatch> getBatches() {
     return batches;
   }

@@ -66,13 +66,16 @@ public record Outcome(Status status, byte @Nullable [] reply, @Nullable String e
       case REPLIED -> new Outcome(Status.PROCESSED, result.detail(), null);
       case FAILED -> new Outcome(Status.FAILED, null, new String(result.detail(), UTF_8));
       case REFUSED -> new Outcome(Status.NOT_APPLIED, null, "the key's inbox is full");
-      case CONFLICT ->
-          new Outcome(
-              Status.CONFLICT,
-              null,
-              "position %d was used for another event; a new source needs a new producer name"
-                  .formatted(result.position()));
+      case CONFLICT -> createConflict(result.position());
       case POSITION_USED -> POSITION_USED;
     };
+  }
+
+  static Outcome createConflict(long position) {
+    return new Outcome(
+        Status.CONFLICT,
+        null,
+        "position %d was used for another event; a new source needs a new producer name"
+            .formatted(position));
   }
 }

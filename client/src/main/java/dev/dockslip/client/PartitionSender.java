@@ -7,6 +7,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ final class PartitionSender implements Route.Observer {
 
   /** Lets new inputs pass the many queries that a blocked key needs after a change of leader. */
   private static final int MAX_IN_FLIGHT_QUERY_COUNT = MAX_IN_FLIGHT_COUNT / 2;
+
+  /** Repeats run no handler, so this bounds their batches instead of the {@link SendWindow}. */
+  static final int MAX_REPEAT_BATCH_INPUT_COUNT = 1024;
 
   /** How long a small batch waits for the answer to the one before it. See journal/scaling.md. */
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -71,6 +75,10 @@ final class PartitionSender implements Route.Observer {
   private final Backoff backoff;
   private final SendWindow window;
   private final BufferedKeyIndex keyIndex = new BufferedKeyIndex();
+
+  /** The inputs up to here repeat positions that earlier instances have used on the partition. */
+  private final long lastRepeatPosition;
+
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
@@ -80,6 +88,9 @@ final class PartitionSender implements Route.Observer {
   private long lastSendTimeNanos;
   private long lastQueryTimeNanos;
   private long pipeliningTimeNanos;
+
+  /** When the partition last accepted a batch of inputs, or else when this sender was created. */
+  private long lastProgressNanos;
 
   /** The highest settled position that the partition is known to have. */
   private long storedSettledPosition;
@@ -106,17 +117,24 @@ final class PartitionSender implements Route.Observer {
     Response.ProducerState inherited = identity.partitionStates().get(route.getPartition());
     storedSettledPosition = inherited == null ? 0 : inherited.settledPosition();
     storedTokenVersion = inherited == null ? 0 : inherited.token().version();
-    queue = new ProducerBuffer.PartitionQueue(this::sendBatches);
+    InheritedPositions inheritedPositions = identity.getInheritedPositions(route.getPartition());
+    queue =
+        new ProducerBuffer.PartitionQueue(
+            this::sendBatches,
+            session.getPositionCheck()::checkInputs,
+            inheritedPositions.usedPosition());
     ledger =
         new InputLedger(
             session.getSettings().acknowledgement(),
-            identity.getInheritedPositions(route.getPartition()),
+            inheritedPositions,
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
+    lastRepeatPosition = inherited == null ? 0 : inherited.lastPosition();
     window = new SendWindow(route);
     backoff = Backoff.createForOverload(loop.getRandom());
     lastQueryTimeNanos = loop.getNanoTime();
     pipeliningTimeNanos = lastQueryTimeNanos;
+    lastProgressNanos = lastQueryTimeNanos;
     if (inherited != null) {
       ledger.resumeAt(inherited.lastPosition());
       state = State.OPEN;
@@ -195,7 +213,10 @@ final class PartitionSender implements Route.Observer {
     long cutoffNanos = nowNanos - timeout.toNanos();
     ledger.expireAccepted(cutoffNanos, /* maxBytes= */ 0);
     PendingInput unaccepted = findOldestUnaccepted();
-    if (unaccepted != null && unaccepted.getQueueTimeNanos() - cutoffNanos <= 0) {
+    if (unaccepted != null
+        && unaccepted.getQueueTimeNanos() - cutoffNanos <= 0
+        && !(session.getSettings().restartsTimeoutOnProgress()
+            && lastProgressNanos - cutoffNanos > 0)) {
       session.fail(
           new DockslipException(
               DockslipException.Reason.TIMEOUT,
@@ -204,7 +225,7 @@ final class PartitionSender implements Route.Observer {
                       route.getPartition(),
                       unaccepted.getPosition(),
                       timeout.toMillis(),
-                      overloadMessage.isEmpty() ? route.describeState() : overloadMessage)));
+                      describeWait(unaccepted))));
       return;
     }
     PendingInput accepted = ledger.findOldestAccepted();
@@ -277,7 +298,7 @@ final class PartitionSender implements Route.Observer {
     sendBatches();
   }
 
-  private void sendBatches() {
+  void sendBatches() {
     if (state == State.STOPPED || state == State.OPENING || !route.isConnected()) {
       return;
     }
@@ -306,7 +327,10 @@ final class PartitionSender implements Route.Observer {
     }
     while (inFlightCount < maxInFlightCount
         && (!isSerial || ledger.findOldestUnansweredBatch() == null)) {
-      int maxInputCount = window.getMaxBatchInputCount(ledger.countUnansweredInputs());
+      int maxInputCount =
+          isNextInputRepeat()
+              ? MAX_REPEAT_BATCH_INPUT_COUNT
+              : window.getMaxBatchInputCount(ledger.countUnansweredInputs());
       if (maxInputCount <= 0) {
         return;
       }
@@ -326,6 +350,14 @@ final class PartitionSender implements Route.Observer {
     }
   }
 
+  private boolean isNextInputRepeat() {
+    PendingInput next =
+        ledger.getLastBatchedPosition() <= lastRepeatPosition && lastRepeatPosition > 0
+            ? buffer.peekInput(queue)
+            : null;
+    return next != null && next.getPosition() <= lastRepeatPosition;
+  }
+
   /** All partitions' lingers end together, so that their batches for one node share a packet. */
   private void startLinger() {
     if (inFlightCount > 0 && !isLingering && !hasLingered) {
@@ -338,6 +370,12 @@ final class PartitionSender implements Route.Observer {
             sendBatches();
           });
     }
+  }
+
+  private String describeWait(PendingInput input) {
+    return Objects.requireNonNullElse(
+        session.getPositionCheck().describeWait(input.getPosition()),
+        overloadMessage.isEmpty() ? route.describeState() : overloadMessage);
   }
 
   private boolean mayHaveExpired() {
@@ -389,7 +427,9 @@ final class PartitionSender implements Route.Observer {
     route.send(
         request,
         response -> {
-          if (response instanceof Response.Produced produced && !batch.isQuery()) {
+          if (response instanceof Response.Produced produced
+              && !batch.isQuery()
+              && batch.getLastPosition() > lastRepeatPosition) {
             window.applyCredit(
                 produced.credit(), loop.getNanoTime() - sendTimeNanos, unansweredCount);
           }
@@ -407,6 +447,9 @@ final class PartitionSender implements Route.Observer {
     if (response instanceof Response.Produced produced) {
       hasAcceptedBatch = true;
       refusedSinceNanos = batch.isQuery() ? refusedSinceNanos : null;
+      if (session.getSettings().restartsTimeoutOnProgress() && !batch.isQuery()) {
+        lastProgressNanos = loop.getNanoTime();
+      }
       backoff.reset();
       overloadMessage = "";
       ledger.completeBatch(batch, produced.results());

@@ -7,10 +7,12 @@ import dev.dockslip.protocol.message.Input;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
@@ -39,14 +41,21 @@ final class ProducerBuffer {
   static final class PartitionQueue {
     private final ArrayDeque<PendingInput> inputs = new ArrayDeque<>();
     private final Runnable wakeUpTask;
+    private final Runnable checkTask;
+
+    /** The partition itself compares the inputs up to here with those of earlier instances. */
+    private final long usedPosition;
+
     private long queuedBytes;
     private long wakeUpThresholdBytes;
 
     /** The cost of all the partition's inputs, whether queued, in flight or accepted. */
     private long usedBytes;
 
-    PartitionQueue(Runnable wakeUpTask) {
+    PartitionQueue(Runnable wakeUpTask, Runnable checkTask, long usedPosition) {
       this.wakeUpTask = wakeUpTask;
+      this.checkTask = checkTask;
+      this.usedPosition = usedPosition;
     }
   }
 
@@ -55,6 +64,10 @@ final class ProducerBuffer {
   private final long sharedBytes;
   private final long reservedBytes;
   private final NavigableMap<Long, PartitionQueue> queuesByFirstHash = new TreeMap<>();
+
+  /** The queued inputs that await the {@link UsedPositionCheck}. No queue passes the first. */
+  private final ArrayDeque<PendingInput> uncheckedInputs = new ArrayDeque<>();
+
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition spaceReleased = lock.newCondition();
   private long usedBytes;
@@ -108,6 +121,7 @@ final class ProducerBuffer {
         PendingInput.getCost(submission.key(), submission.payload(), submission.traceContext());
     CompletableFuture<Outcome> future = new CompletableFuture<>();
     boolean wakeUp;
+    boolean startsCheck = false;
     lock.lock();
     try {
       queue = findQueue(keyHash);
@@ -137,6 +151,10 @@ final class ProducerBuffer {
               submission.traceContext(),
               lastSubmitNanos);
       queue.inputs.add(new PendingInput(input, nowNanos, future));
+      if (lastPosition <= inheritedPosition && lastPosition > queue.usedPosition) {
+        startsCheck = uncheckedInputs.isEmpty();
+        uncheckedInputs.add(queue.inputs.getLast());
+      }
       queue.queuedBytes += cost;
       queue.usedBytes += cost;
       usedBytes += cost;
@@ -148,6 +166,9 @@ final class ProducerBuffer {
       throw ClientLoop.restoreInterrupt();
     } finally {
       lock.unlock();
+    }
+    if (startsCheck) {
+      loop.execute(queue.checkTask);
     }
     if (wakeUp) {
       loop.wakeSender(queue.wakeUpTask);
@@ -176,6 +197,9 @@ final class ProducerBuffer {
       long takenBytes = 0;
       long maxPosition =
           queue.inputs.element().getPosition() <= splitPosition ? splitPosition : Long.MAX_VALUE;
+      if (!uncheckedInputs.isEmpty()) {
+        maxPosition = Math.min(maxPosition, uncheckedInputs.element().getPosition() - 1);
+      }
       while (takenBytes < maxBytes
           && inputs.size() < maxCount
           && !queue.inputs.isEmpty()
@@ -190,6 +214,63 @@ final class ProducerBuffer {
     } finally {
       lock.unlock();
     }
+  }
+
+  @Nullable PendingInput peekUncheckedInput() {
+    lock.lock();
+    try {
+      return uncheckedInputs.peek();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the first unchecked inputs up to {@code maxPosition}, until their cost is reached. */
+  List<PendingInput> listUncheckedInputs(long maxPosition, long maxBytes) {
+    List<PendingInput> inputs = new ArrayList<>();
+    lock.lock();
+    try {
+      long listedBytes = 0;
+      for (PendingInput input : uncheckedInputs) {
+        if (input.getPosition() > maxPosition || listedBytes >= maxBytes) {
+          break;
+        }
+        listedBytes += input.getCost();
+        inputs.add(input);
+      }
+    } finally {
+      lock.unlock();
+    }
+    return inputs;
+  }
+
+  /**
+   * Lets the inputs up to {@code maxPosition} be taken. Removes those at {@code refusedPositions},
+   * and returns them.
+   */
+  List<PendingInput> finishCheck(long maxPosition, Set<Long> refusedPositions) {
+    List<PendingInput> refusedInputs = new ArrayList<>();
+    lock.lock();
+    try {
+      while (!uncheckedInputs.isEmpty() && uncheckedInputs.element().getPosition() <= maxPosition) {
+        PendingInput input = uncheckedInputs.remove();
+        if (refusedPositions.contains(input.getPosition())) {
+          refusedInputs.add(input);
+        }
+      }
+      Set<PartitionQueue> changedQueues = new HashSet<>();
+      for (PendingInput input : refusedInputs) {
+        PartitionQueue queue = findQueue(input.getKeyHash());
+        if (changedQueues.add(queue)) {
+          queue.inputs.removeIf(queued -> refusedPositions.contains(queued.getPosition()));
+        }
+        queue.queuedBytes -= input.getCost();
+        releaseBytes(queue, input.getCost());
+      }
+    } finally {
+      lock.unlock();
+    }
+    return refusedInputs;
   }
 
   @Nullable PendingInput peekInput(PartitionQueue queue) {
@@ -277,6 +358,11 @@ final class ProducerBuffer {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Lets a failed producer take all of its queued inputs. It must refuse new ones already. */
+  void cancelCheck() {
+    var unused = finishCheck(Long.MAX_VALUE, Set.of());
   }
 
   /** Makes waiting and future submissions throw {@code cause}, or an earlier one. */

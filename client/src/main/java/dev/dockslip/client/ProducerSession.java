@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private final ProducerSettings settings;
   private final ProducerIdentity identity;
   private final ProducerBuffer buffer;
+  private final UsedPositionCheck positionCheck;
   private final Map<Integer, PartitionSender> senders = new LinkedHashMap<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -55,6 +57,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     this.settings = settings;
     this.identity = identity;
     this.buffer = buffer;
+    positionCheck = new UsedPositionCheck(router, this, identity, buffer);
     settledPosition = identity.resumePosition();
     storedPosition = settledPosition;
     token = identity.getInheritedToken();
@@ -78,6 +81,21 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   ProducerIdentity getIdentity() {
     return identity;
+  }
+
+  UsedPositionCheck getPositionCheck() {
+    return positionCheck;
+  }
+
+  /** Refuses the inputs at {@code conflicts}, and sends the others up to {@code lastPosition}. */
+  void finishPositionCheck(long lastPosition, Set<Long> conflicts) {
+    List<PendingInput> refusedInputs = buffer.finishCheck(lastPosition, conflicts);
+    // An outcome's callback may flush, and must find all of these refusals.
+    refusedInputs.forEach(
+        input -> recordRefusal(input.getPosition(), Outcome.createConflict(input.getPosition())));
+    refusedInputs.forEach(input -> input.complete(Outcome.createConflict(input.getPosition())));
+    senders.values().forEach(PartitionSender::sendBatches);
+    onProgress();
   }
 
   CompletableFuture<Void> getTermination() {
@@ -238,6 +256,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
             cause.getReason(), "producer '" + identity.name() + "' failed: " + cause.getMessage());
     failure = described;
     buffer.refuseInputs(described);
+    buffer.cancelCheck();
     detachFromRouter();
     senders.values().forEach(sender -> sender.abortInputs(described));
     flushes.forEach(flush -> flush.result().completeExceptionally(described));
@@ -416,6 +435,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     router.getLoop().removeActivity(this);
     router.removeObserver(this);
     router.getInputReporter().removeProducer(this);
+    positionCheck.stop();
     senders.values().forEach(PartitionSender::stop);
   }
 }

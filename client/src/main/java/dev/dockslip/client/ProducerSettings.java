@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxBufferedBytes the memory for inputs that have no outcome yet
  * @param retainsReplies see {@link #withRetainedReplies}
  * @param comparesJson see {@link #withJsonComparison}
+ * @param restartsTimeoutOnProgress see {@link #withTimeoutRestartOnProgress}
  */
 public record ProducerSettings(
     @Nullable String name,
@@ -22,7 +23,8 @@ public record ProducerSettings(
     Duration deliveryTimeout,
     long maxBufferedBytes,
     boolean retainsReplies,
-    boolean comparesJson) {
+    boolean comparesJson,
+    boolean restartsTimeoutOnProgress) {
   /** Well below the day after which a partition forgets an anonymous producer. */
   private static final Duration MAX_DELIVERY_TIMEOUT = Duration.ofHours(12);
 
@@ -46,6 +48,24 @@ public record ProducerSettings(
     Ranges.checkRange(
         "deliveryTimeout", deliveryTimeout, Duration.ofMillis(1), MAX_DELIVERY_TIMEOUT);
     Ranges.checkRange("maxBufferedBytes", maxBufferedBytes, MIN_BUFFERED_BYTES, Long.MAX_VALUE);
+  }
+
+  /** Creates the settings of a producer whose timeouts count from an input's submission. */
+  public ProducerSettings(
+      @Nullable String name,
+      Acknowledgement acknowledgement,
+      Duration deliveryTimeout,
+      long maxBufferedBytes,
+      boolean retainsReplies,
+      boolean comparesJson) {
+    this(
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        maxBufferedBytes,
+        retainsReplies,
+        comparesJson,
+        /* restartsTimeoutOnProgress= */ false);
   }
 
   /** Creates the settings of a producer whose replies are not retained. */
@@ -75,17 +95,35 @@ public record ProducerSettings(
 
   public ProducerSettings withAcknowledgement(Acknowledgement level) {
     return new ProducerSettings(
-        name, level, deliveryTimeout, maxBufferedBytes, retainsReplies, comparesJson);
+        name,
+        level,
+        deliveryTimeout,
+        maxBufferedBytes,
+        retainsReplies,
+        comparesJson,
+        restartsTimeoutOnProgress);
   }
 
   public ProducerSettings withDeliveryTimeout(Duration timeout) {
     return new ProducerSettings(
-        name, acknowledgement, timeout, maxBufferedBytes, retainsReplies, comparesJson);
+        name,
+        acknowledgement,
+        timeout,
+        maxBufferedBytes,
+        retainsReplies,
+        comparesJson,
+        restartsTimeoutOnProgress);
   }
 
   public ProducerSettings withMaxBufferedBytes(long byteCount) {
     return new ProducerSettings(
-        name, acknowledgement, deliveryTimeout, byteCount, retainsReplies, comparesJson);
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        byteCount,
+        retainsReplies,
+        comparesJson,
+        restartsTimeoutOnProgress);
   }
 
   /**
@@ -94,7 +132,13 @@ public record ProducerSettings(
    */
   public ProducerSettings withRetainedReplies() {
     return new ProducerSettings(
-        name, acknowledgement, deliveryTimeout, maxBufferedBytes, true, comparesJson);
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        maxBufferedBytes,
+        true,
+        comparesJson,
+        restartsTimeoutOnProgress);
   }
 
   /**
@@ -104,7 +148,28 @@ public record ProducerSettings(
    */
   public ProducerSettings withJsonComparison() {
     return new ProducerSettings(
-        name, acknowledgement, deliveryTimeout, maxBufferedBytes, retainsReplies, true);
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        maxBufferedBytes,
+        retainsReplies,
+        true,
+        restartsTimeoutOnProgress);
+  }
+
+  /**
+   * Restarts the delivery timeout of a partition's unaccepted inputs whenever it accepts a batch.
+   * That suits a bulk load, whose buffer can hold more work than fits into the timeout.
+   */
+  public ProducerSettings withTimeoutRestartOnProgress() {
+    return new ProducerSettings(
+        name,
+        acknowledgement,
+        deliveryTimeout,
+        maxBufferedBytes,
+        retainsReplies,
+        comparesJson,
+        true);
   }
 
   private static ProducerSettings createDefaults(@Nullable String name) {

@@ -8,6 +8,8 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.InputResult;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class InputChecksumRows {
   /** Bounds the work of one comparison. */
   private static final int MAX_ROW_BYTES = 4 << 10;
+
+  /** A page ends with the row that reaches this count, which keeps it a small response. */
+  private static final int MAX_PAGE_POSITION_COUNT = 4096;
 
   private final Journal journal;
 
@@ -81,6 +86,30 @@ final class InputChecksumRows {
         : InputResult.Status.CONFLICT;
   }
 
+  /** Returns the positions from {@code minPosition} on, in up to {@code maxRowCount} rows. */
+  List<Long> listPositions(ProducerRow producer, long minPosition, int maxRowCount) {
+    long rangeStart =
+        requireNonNull(producer.checksumRanges).findStart(minPosition).orElse(minPosition);
+    int[] remainingRowCount = {maxRowCount};
+    TreeMap<Long, Integer> checksums = new TreeMap<>();
+    journal.scan(
+        Table.INPUT_CHECKSUMS.startKey().writeString(producer.id).toByteArray(),
+        startKey(producer, rangeStart).writeLong(minPosition).toByteArray(),
+        (_, value) -> {
+          decodeRow(value, checksums);
+          return --remainingRowCount[0] > 0 && checksums.size() < MAX_PAGE_POSITION_COUNT;
+        });
+    return List.copyOf(checksums.tailMap(minPosition).keySet());
+  }
+
+  private static void decodeRow(byte[] value, Map<Long, Integer> checksums) {
+    long position = 0;
+    for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
+      position += reader.readVarint();
+      checksums.put(position, reader.readInt());
+    }
+  }
+
   /** Reads the range's first row that ends at or after {@code minPosition}. */
   private void readRow(ProducerRow producer, long rangeStart, long minPosition) {
     checksumsByPosition.clear();
@@ -88,11 +117,7 @@ final class InputChecksumRows {
         startKey(producer, rangeStart).toByteArray(),
         startKey(producer, rangeStart).writeLong(minPosition).toByteArray(),
         (_, value) -> {
-          long position = 0;
-          for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
-            position += reader.readVarint();
-            checksumsByPosition.put(position, reader.readInt());
-          }
+          decodeRow(value, checksumsByPosition);
           return false;
         });
   }

@@ -20,6 +20,7 @@ public final class ReadResponses {
           Response.MapNames.class,
           Response.Failures.class,
           Response.StoredOutcomes.class,
+          Response.Positions.class,
           Response.OpenCalls.class,
           Response.ScannedKeys.class,
           Response.Emits.class,

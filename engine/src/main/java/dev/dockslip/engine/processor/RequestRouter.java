@@ -11,6 +11,7 @@ import dev.dockslip.engine.history.LogScanQueue;
 import dev.dockslip.engine.history.RecentKeyScan;
 import dev.dockslip.engine.input.InputAdmission;
 import dev.dockslip.engine.input.InputResultRows;
+import dev.dockslip.engine.input.UsedPositionQueries;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyQueries;
 import dev.dockslip.engine.key.KeyReadReserve;
@@ -45,6 +46,7 @@ final class RequestRouter {
   private final Broadcasts broadcasts;
   private final KeyErasures erasures;
   private final OutcomeHashBackfill outcomeBackfill;
+  private final UsedPositionQueries usedPositions;
   private final KeyReadReserve readReserve;
 
   /** For fetches and listings, which would otherwise use up the reserve of key reads. */
@@ -83,6 +85,7 @@ final class RequestRouter {
     this.broadcasts = broadcasts;
     this.erasures = erasures;
     this.outcomeBackfill = outcomeBackfill;
+    usedPositions = new UsedPositionQueries(context);
     readReserve = new KeyReadReserve(context);
     bulkReadReserve = new KeyReadReserve(context);
     this.statusSupplier = statusSupplier;
@@ -157,6 +160,11 @@ final class RequestRouter {
                             list, caller.session(), context, outcomeBackfill)
                         : DeadLetters.listFailedInputs(
                             list, caller.session(), new PurgePage(context)));
+        case Request.ListUsedPositions list ->
+            answerListing(caller, list, () -> usedPositions.listPositions(list, caller.session()));
+        case Request.CompareInputs compare ->
+            answerListing(
+                caller, compare, () -> usedPositions.findConflicts(compare, caller.session()));
         case Request.ControlKey control ->
             context.respondAfterCommit(caller, commands.controlKey(getKeyId(control), control));
         case Request.ResolveCall resolve ->

@@ -41,6 +41,7 @@ public final class FrameCodec {
             DeploymentFormats.ALL,
             OperatorFormats.ALL,
             KeySetFormats.ALL,
+            PositionFormats.ALL,
             WatermarkFormats.ALL,
             RecoveryFormats.ALL,
             SplitFormats.ALL,

@@ -555,6 +555,29 @@ public sealed interface Request extends Message {
       byte[] pageToken)
       implements ToPartition {}
 
+  /**
+   * Lists a page of the positions, from {@code firstPosition} on, for which the partition has the
+   * checksum of a named producer's input. Answered by {@link Response.Positions}, which is empty
+   * after the last one.
+   */
+  record ListUsedPositions(int partition, String producer, long firstPosition)
+      implements ToPartition {
+    /** The placement's format version from which all nodes know this and {@link CompareInputs}. */
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
+  /**
+   * Compares {@code inputs}, whose keys may belong to other partitions, with the checksums of their
+   * positions. It applies nothing. Answered by the {@link Response.Positions} of those that differ.
+   *
+   * @param inputs in position order, from those that {@link ListUsedPositions} has listed
+   */
+  record CompareInputs(int partition, String producer, List<ComparedInput> inputs)
+      implements ToPartition {}
+
+  /** The parts of an {@link Input} that its checksum covers, and its position. */
+  record ComparedInput(long position, String keyType, String key, byte[] payload) {}
+
   /** What {@link ListFailures} lists. */
   enum FailureKind {
     PAUSED_KEY,

@@ -279,6 +279,9 @@ public sealed interface Response extends Message {
    */
   record StoredOutcomes(List<InputResult> results, byte[] nextPageToken) implements Response {}
 
+  /** Positions of one producer, in ascending order. */
+  record Positions(List<Long> positions) implements Response {}
+
   /** A paused key or dead letter. {@code invocationId} is 0 if no invocation is open. */
   record FailedInvocation(String keyType, String key, long invocationId, String error) {}
 

@@ -33,8 +33,6 @@ import picocli.CommandLine.Parameters;
 final class SubmitCommand extends AdminCommand {
   private static final Path STANDARD_INPUT = Path.of("-");
   private static final int CHUNK_BYTES = 1 << 16;
-
-  /** Small enough that a working cluster drains it well within the timeout. */
   private static final long BUFFER_BYTES = 8 << 20;
 
   @Parameters(
@@ -105,6 +103,7 @@ final class SubmitCommand extends AdminCommand {
         client.openProducer(
             ProducerSettings.named("submit/" + inputName)
                 .withDeliveryTimeout(Duration.ofSeconds(timeoutSeconds))
+                .withTimeoutRestartOnProgress()
                 .withMaxBufferedBytes(BUFFER_BYTES));
     if (!spool.containsPosition(producer.getHighestPosition())) {
       throw new IllegalArgumentException(

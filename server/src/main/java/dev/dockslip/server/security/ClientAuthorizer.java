@@ -37,6 +37,8 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ReportInputs.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
           entry(Request.ListStoredOutcomes.class, Role.PRODUCE),
+          entry(Request.ListUsedPositions.class, Role.PRODUCE),
+          entry(Request.CompareInputs.class, Role.PRODUCE),
           entry(Request.SubmitEvent.class, Role.PRODUCE),
           entry(Request.WatchPreviews.class, Role.CONSUME),
           entry(Request.ReadKey.class, Role.CONSUME),

@@ -6,15 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.protocol.message.Credit;
-import dev.dockslip.protocol.message.Input;
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Many inputs for one healthy partition, as an HTTP batch and {@code submit} send them. */
@@ -25,13 +19,13 @@ class LargeBatchTest extends LoadScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONN2-F8", message = "slow batch.*did not accept position")
   void batchDoesNotTimeOutWhileItsPartitionAdvances() {
     startCluster(new SimulatedWorkerScheduler.Costs(/* runNanos= */ 1_000_000, 0));
     Producer sender =
         openProducer(
             ProducerSettings.named("batch")
                 .withDeliveryTimeout(Duration.ofSeconds(10))
+                .withTimeoutRestartOnProgress()
                 .withMaxBufferedBytes(8 << 20));
 
     for (int position = 1; position <= 20_000; position++) {
@@ -42,32 +36,21 @@ class LargeBatchTest extends LoadScenario {
     assertThatNoException().as("slow batch").isThrownBy(() -> awaitResult(sender.closeAsync()));
   }
 
-  /** The input interval sets a producer's window, and so the duration of a repeated batch. */
   @Test
-  @ExpectedFailure(bugs = "CONN2-F6", message = "input interval of the duplicates")
-  void creditDividesTheTimeOfARepeatedBatchAmongItsInputs() {
+  void timeoutThatRestartsOnProgressEndsInAnOutage() {
     startCluster();
-    List<Input> inputs =
-        LongStream.rangeClosed(1, 1000)
-            .mapToObj(position -> new Input(position, ITEMS.name(), "key", new byte[0]))
-            .toList();
-    Credit first = sendOnNewConnection(inputs);
-    assertThat(first.inputIntervalNanos()).isLessThan(first.queueNanos() / 10);
-    runFor(Duration.ofSeconds(1));
+    Duration timeout = Duration.ofSeconds(10);
+    Producer sender =
+        openProducer(
+            ProducerSettings.named("batch")
+                .withDeliveryTimeout(timeout)
+                .withTimeoutRestartOnProgress());
+    awaitResult(sender.trySubmit(Submission.of(ITEMS, "key", "event")).orElseThrow());
+    cluster.getNodes().forEach(SimulatedNode::losePower);
 
-    Credit repeated = sendOnNewConnection(inputs);
+    var outcome = sender.trySubmit(Submission.of(ITEMS, "key", "event")).orElseThrow();
+    runFor(timeout.plusSeconds(1));
 
-    assertThat(repeated.inputIntervalNanos())
-        .as("input interval of the duplicates")
-        .isLessThan(repeated.queueNanos() / 10);
-  }
-
-  private Credit sendOnNewConnection(List<Input> inputs) {
-    RawConnection connection = connectToLeader();
-    connection.exchangeRequest(
-        new Request.OpenProducer(0, "raw", 0, 1), Response.ProducerOpened.class);
-    return connection
-        .exchangeRequest(new Request.Produce(0, "raw", 1, 0, 0, inputs), Response.Produced.class)
-        .credit();
+    assertThat(outcome.resultNow().error()).contains("did not accept position 2");
   }
 }

@@ -8,8 +8,11 @@ import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.protocol.FormatVersions;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An input under a used position counts as durable only if it is the event of that position. */
 class ReusedPositionTest extends SimulatedScenario {
@@ -55,26 +59,96 @@ class ReusedPositionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONN2-F7", message = "expected: CONFLICT.*but was: PROCESSED")
   void anotherEventInAnotherPartitionIsAConflictAfterACrash() {
-    partitionCount = 4;
-    startCluster();
-    int usedPartition = cluster.getPlacement().findPartition("key-1").id();
-    String otherKey =
-        createNames("key-", KEY_COUNT).stream()
-            .filter(key -> cluster.getPlacement().findPartition(key).id() != usedPartition)
-            .findFirst()
-            .orElseThrow();
+    startPartitionsAtCurrentFormat();
+    String otherKey = findKeyOutsidePartitionOf("key-1");
     SimulatedClient process = new SimulatedClient(cluster, "crashing");
     awaitResult(submitPosition(awaitResult(connectClient(process).openProducerAsync(SETTINGS)), 1));
     process.kill();
     Producer successor = openProducer(SETTINGS);
     assertThat(successor.getResumePosition()).isZero();
 
-    var outcome =
-        successor.trySubmit(Submission.of(ITEMS, otherKey, "other").withPosition(1)).orElseThrow();
+    var outcome = submitToKey(successor, otherKey, 1);
+    var flush = successor.flushAsync();
+    var next = submitToKey(successor, otherKey, 2);
 
     assertThat(awaitResult(outcome).status()).isEqualTo(Outcome.Status.CONFLICT);
+    assertThatThrownBy(() -> awaitResult(flush))
+        .hasMessageContaining("position 1 was used for another event");
+    assertThat(awaitResult(next).status()).isEqualTo(Outcome.Status.PROCESSED);
+    awaitResult(successor.closeAsync());
+    assertThat(readCount(otherKey)).isEqualTo(1);
+  }
+
+  /** The first instance leaves out the even positions, and a paused key keeps it from settling. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 40_000})
+  void onlyThePositionsThatAnotherPartitionHoldsAreConflicts(int positionCount) {
+    eventHandler =
+        (context, event) -> {
+          if (context.key().equals("key-1")) {
+            throw new IllegalStateException("key-1 stays busy");
+          }
+          context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
+        };
+    startPartitionsAtCurrentFormat();
+    String otherKey = findKeyOutsidePartitionOf("key-1");
+    Producer first = openProducer(SETTINGS);
+    for (long position = 1; position < positionCount; position += 2) {
+      var _ = submitToKey(first, "key-1", position);
+    }
+    runFor(Duration.ofSeconds(5));
+    Producer successor = openProducer(SETTINGS);
+    assertThat(successor.getResumePosition()).isZero();
+    assertThat(successor.getHighestPosition()).isEqualTo(positionCount - 1);
+
+    var outcomes =
+        LongStream.rangeClosed(1, positionCount)
+            .mapToObj(position -> submitToKey(successor, otherKey, position))
+            .toList();
+
+    for (int index = 0; index < positionCount; index++) {
+      assertThat(awaitResult(outcomes.get(index)).status())
+          .as("position %d", index + 1)
+          .isEqualTo(index % 2 == 0 ? Outcome.Status.CONFLICT : Outcome.Status.PROCESSED);
+    }
+    assertThat(readCount(otherKey)).isEqualTo(positionCount / 2);
+  }
+
+  /** Such an input is one that a recovery has lost from the other side of a split. */
+  @Test
+  void partitionDoesNotReportTheSameEventAsAConflict() {
+    startCluster();
+    Producer first = openProducer(SETTINGS);
+    submitRange(first, 1, 2);
+    openProducer(SETTINGS);
+
+    var inputs =
+        LongStream.of(1, 2)
+            .mapToObj(
+                position ->
+                    new Request.ComparedInput(
+                        position, ITEMS.name(), "key-1", "event-1".getBytes(UTF_8)))
+            .toList();
+    Response.Positions conflicts =
+        connectToLeader()
+            .exchangeRequest(
+                new Request.CompareInputs(0, "source", inputs), Response.Positions.class);
+
+    assertThat(conflicts.positions()).containsExactly(2L);
+  }
+
+  @Test
+  void inputThatAwaitsItsCheckIsNotAppliedIfTheProducerFails() {
+    startPartitionsAtCurrentFormat();
+    awaitResult(submitPosition(openProducer(SETTINGS), 1));
+    Producer successor = openProducer(SETTINGS.withDeliveryTimeout(Duration.ofSeconds(1)));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+
+    Outcome outcome = awaitResult(submitToKey(successor, findKeyOutsidePartitionOf("key-1"), 1));
+
+    assertThat(outcome.status()).isEqualTo(Outcome.Status.NOT_APPLIED);
+    assertThat(outcome.error()).contains("has not reported the positions of earlier instances");
   }
 
   @Test
@@ -161,6 +235,29 @@ class ReusedPositionTest extends SimulatedScenario {
         .hasMessageContaining("superseded");
 
     assertThat(openProducer(SETTINGS).findToken().orElseThrow()).asString(UTF_8).isEqualTo("third");
+  }
+
+  private void startPartitionsAtCurrentFormat() {
+    partitionCount = 4;
+    startCluster();
+    waitUntil(
+        "the client knows the current format",
+        () -> client.getPlacement().formatVersion() == FormatVersions.MAX);
+  }
+
+  private String findKeyOutsidePartitionOf(String usedKey) {
+    var placement = client.getPlacement();
+    return createNames("key-", KEY_COUNT).stream()
+        .filter(key -> placement.findPartition(key).id() != placement.findPartition(usedKey).id())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static CompletableFuture<Outcome> submitToKey(
+      Producer source, String key, long position) {
+    return source
+        .trySubmit(Submission.of(ITEMS, key, "other").withPosition(position))
+        .orElseThrow();
   }
 
   private List<Outcome.Status> submitRange(Producer source, long firstPosition, long lastPosition) {
