@@ -33,6 +33,9 @@ public final class GuardedThread implements AutoCloseable {
   /** How much the heap has grown during the observed callback. */
   volatile long heapGrowthBytes;
 
+  /** Whether another thread calls {@link #requestSample} while a callback runs. */
+  final boolean isMonitored;
+
   private final Consumer<Violation> violationListener;
   private final AtomicLong callbackId = new AtomicLong(NO_CALLBACK);
   private final long startAllocatedBytes;
@@ -46,7 +49,11 @@ public final class GuardedThread implements AutoCloseable {
   private volatile long timeoutExtensionNanos;
 
   private GuardedThread(
-      long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
+      long meteredThreadId,
+      Duration timeout,
+      Consumer<Violation> violationListener,
+      boolean isMonitored) {
+    this.isMonitored = isMonitored;
     this.meteredThreadId = meteredThreadId;
     startAllocatedBytes = ResourceGuard.THREADS.getThreadAllocatedBytes(meteredThreadId);
     this.violationListener = violationListener;
@@ -73,10 +80,27 @@ public final class GuardedThread implements AutoCloseable {
   /** Also suits a virtual thread, if it has the carrier {@code meteredThreadId} for itself. */
   public static GuardedThread guardCurrentThread(
       long meteredThreadId, Duration timeout, Consumer<Violation> violationListener) {
-    GuardedThread guarded = new GuardedThread(meteredThreadId, timeout, violationListener);
+    GuardedThread guarded =
+        new GuardedThread(meteredThreadId, timeout, violationListener, /* isMonitored= */ false);
     THREADS_BY_ID.put(guarded.thread.threadId(), guarded);
-    GUARD.wakeIfIdle();
+    GUARD.resumeTicks();
     return guarded;
+  }
+
+  /**
+   * Like {@link #guardCurrentThread(Duration)}, but wakes no thread. The caller must sample this
+   * thread every 4 ms anyway, and call {@link #requestSample} whenever it finds a callback.
+   */
+  public static GuardedThread guardMonitoredThread(Duration timeout) {
+    long threadId = Thread.currentThread().threadId();
+    GuardedThread guarded = new GuardedThread(threadId, timeout, _ -> {}, /* isMonitored= */ true);
+    THREADS_BY_ID.put(threadId, guarded);
+    return guarded;
+  }
+
+  /** Has an idle guard take a sample at once. It continues for as long as it finds a callback. */
+  public static void requestSample() {
+    GUARD.wakeIfIdle();
   }
 
   static @Nullable GuardedThread findCurrent() {

@@ -30,6 +30,8 @@ final class ResourceGuard {
   private final Thread thread =
       Thread.ofPlatform().name("resource-guard").daemon().unstarted(this::sampleForever);
   private volatile boolean isIdle;
+  private volatile boolean areTicksRequested;
+  private boolean hasActiveThread;
   private boolean hasFailed;
 
   private ResourceGuard(Map<Long, GuardedThread> guardedThreads) {
@@ -43,6 +45,14 @@ final class ResourceGuard {
     return guard;
   }
 
+  /** Also delays the next idle period, which bounds the wake-ups by frequent callers. */
+  void resumeTicks() {
+    if (!areTicksRequested) {
+      areTicksRequested = true;
+    }
+    wakeIfIdle();
+  }
+
   void wakeIfIdle() {
     if (isIdle) {
       isIdle = false;
@@ -52,7 +62,6 @@ final class ResourceGuard {
 
   private void sampleForever() {
     while (true) {
-      LockSupport.parkNanos(this, TICK_NANOS);
       try {
         takeSample();
       } catch (OutOfMemoryError _) {
@@ -65,19 +74,26 @@ final class ResourceGuard {
         hasFailed = true;
       }
       isIdle = true;
-      if (guardedThreads.isEmpty()) {
+      if (areTicksRequested || hasActiveThread) {
+        isIdle = false;
+        areTicksRequested = false;
+        LockSupport.parkNanos(this, TICK_NANOS);
+      } else {
         LockSupport.parkNanos(this, IDLE_TICK_NANOS);
+        isIdle = false;
       }
-      isIdle = false;
     }
   }
 
   private void takeSample() {
+    hasActiveThread = true; // Unless this sample is complete.
+    boolean isAnyActive = false;
     long nowNanos = System.nanoTime();
     long retainedBytes = heapPolicy.updateRetainedBytes();
     List<ObservedCallback> longCallbacks = new ArrayList<>();
     for (GuardedThread guarded : guardedThreads.values()) {
       long callbackId = guarded.getCallbackId();
+      isAnyActive |= !guarded.isMonitored || callbackId != GuardedThread.NO_CALLBACK;
       ObservedCallback callback = guarded.observedCallback;
       if (callback != null && callback.isRunning()) {
         callback.takeSample(nowNanos, retainedBytes);
@@ -100,5 +116,6 @@ final class ResourceGuard {
     }
     HeapReserve.restoreIfFreed();
     StopRequest.removeInvalidRequests();
+    hasActiveThread = isAnyActive || HeapShare.isRefusing();
   }
 }

@@ -88,7 +88,7 @@ final class RunMonitor implements AutoCloseable {
     this.handlerTimeout = handlerTimeout;
     this.listener = listener;
     this.closeAction = closeAction;
-    guardedThread = GuardedThread.guardCurrentThread(handlerTimeout);
+    guardedThread = GuardedThread.guardMonitoredThread(handlerTimeout);
     OPEN_MONITOR.set(this);
   }
 
@@ -171,6 +171,9 @@ final class RunMonitor implements AutoCloseable {
   /** Takes one sample. A run is reported slow only if {@code mayReport}. */
   void inspect(boolean mayReport) {
     long currentState = state.get();
+    if (currentState != NO_RUN) {
+      GuardedThread.requestSample();
+    }
     if (currentState == SLOW_RUN) {
       inspectSlowRun(requireNonNull(currentRun), mayReport);
     } else if (currentState != observedState) {

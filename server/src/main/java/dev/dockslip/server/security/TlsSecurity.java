@@ -44,11 +44,12 @@ final class TlsSecurity implements NodeSecurity {
       NodeIdentity identity) {
     tokens = initialSettings.tokens();
     settings = new ReloadableValue<>("tokens", initialSettings, settingsReader, this::applyTokens);
+    CertificateReader reader = new CertificateReader(identity);
     certificates =
         new ReloadableValue<>(
             "certificates",
-            NodeCertificates.readFiles(initialSettings, identity),
-            () -> NodeCertificates.readFiles(settings.getValue(), identity),
+            reader.readFiles(initialSettings),
+            () -> reader.readFiles(settings.getValue()),
             this::applyCertificates);
     applyCertificates(certificates.getValue());
   }

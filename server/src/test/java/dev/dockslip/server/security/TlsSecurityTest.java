@@ -1,5 +1,6 @@
 package dev.dockslip.server.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +56,21 @@ class TlsSecurityTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("security.certificate = " + settings.certificateFile())
         .hasRootCauseInstanceOf(CertificateExpiredException.class);
+  }
+
+  @Test
+  void filesAreParsedAgainOnlyAfterAChange() throws Exception {
+    CertificateReader reader = new CertificateReader(IDENTITY);
+    SecuritySettings settings = writeFiles(Instant.now().plus(Duration.ofHours(1)));
+    NodeCertificates first = reader.readFiles(settings);
+    assertThat(reader.readFiles(settings)).isSameAs(first);
+
+    writeFiles(Instant.now().plus(Duration.ofHours(2)));
+    assertThat(reader.readFiles(settings).getExpiryTime()).isAfter(first.getExpiryTime());
+
+    Files.setPosixFilePermissions(settings.keyFile(), PosixFilePermissions.fromString("rw-r--r--"));
+    assertThatThrownBy(() -> reader.readFiles(settings))
+        .hasMessageContaining("every user can read");
   }
 
   @Test

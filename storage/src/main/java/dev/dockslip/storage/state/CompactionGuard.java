@@ -1,11 +1,9 @@
 package dev.dockslip.storage.state;
 
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.rocksdb.RocksDB;
 import org.slf4j.Logger;
@@ -19,9 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CompactionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionGuard.class);
-
-  /** At the highest compaction rate, 5 MiB are written meanwhile. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** With more free space, compactions may use all but a third of this. */
   private static final long MAX_INITIAL_FREE_BYTES = 3L << 30;
@@ -60,14 +55,17 @@ final class CompactionGuard {
               if (db.getLongProperty("rocksdb.num-running-compactions") == 0) {
                 initialFreeBytes = Math.min(freeBytes, MAX_INITIAL_FREE_BYTES);
                 resumeGenerations(freeBytes);
-              } else if (freeBytes < initialFreeBytes / 3) {
+                return;
+              }
+              database.pollSchedule.recordActivity();
+              if (freeBytes < initialFreeBytes / 3) {
                 abortCompactions(db, freeBytes);
               }
             });
       } catch (StateStoreException exception) {
         LOGGER.warn("Cannot limit the disk space of compactions", exception);
       }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      database.pollSchedule.awaitNextPoll();
     }
   }
 

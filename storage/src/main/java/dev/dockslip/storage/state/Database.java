@@ -45,6 +45,7 @@ final class Database implements AutoCloseable {
   final CollectionBudget collectionBudget;
   final RowIndexBudget rowIndexBudget;
   final KeyHasher keyHasher;
+  final PollSchedule pollSchedule = new PollSchedule(System::nanoTime);
 
   /** The seed of {@link #keyHasher}, in hexadecimal. */
   final String hashSeed;
@@ -280,6 +281,7 @@ final class Database implements AutoCloseable {
   @Override
   public void close() {
     isClosing = true;
+    pollSchedule.recordActivity();
     lifecycleLock.writeLock().lock();
     try {
       if (!closed) {

@@ -97,6 +97,7 @@ final class Generation {
     ColumnFamilyHandle columnFamily =
         database.call(
             "create a partition", db -> db.createColumnFamily(database.describeColumnFamily(name)));
+    database.pollSchedule.recordActivity();
     return open(database, columnFamily);
   }
 
@@ -343,6 +344,7 @@ final class Generation {
                 MutableColumnFamilyOptions.builder()
                     .setDisableAutoCompactions(isSuspended)
                     .build()));
+    database.pollSchedule.recordActivity();
   }
 
   private void compactRows(RocksDB db) throws RocksDBException {
@@ -355,6 +357,7 @@ final class Generation {
 
   /** Returns false if the compaction was aborted. */
   private boolean runCompaction(Compaction compaction) throws RocksDBException {
+    database.pollSchedule.recordActivity();
     try {
       compaction.run();
       return true;
@@ -449,6 +452,7 @@ final class Generation {
     try (CheckpointBatch batch = new CheckpointBatch(database, columnFamily)) {
       batch.writeCheckpoint(db, newCheckpoint, manifest, changes);
     }
+    database.pollSchedule.recordActivity();
     recordDeletions();
     checkpoint = newCheckpoint;
   }
@@ -470,6 +474,7 @@ final class Generation {
             throw e;
           }
         });
+    database.pollSchedule.recordActivity();
     checkpoint = newCheckpoint;
   }
 

@@ -13,10 +13,8 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -35,7 +33,6 @@ import org.slf4j.LoggerFactory;
 final class ManifestMirror {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManifestMirror.class);
   private static final Pattern NAME_PATTERN = Pattern.compile("MANIFEST-\\d+");
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
 
@@ -88,7 +85,7 @@ final class ManifestMirror {
             () -> {
               while (!database.isClosing()) {
                 database.runCleanup("mirror the manifest", _ -> copyNewBytes());
-                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+                database.pollSchedule.awaitNextPoll();
               }
             });
   }
