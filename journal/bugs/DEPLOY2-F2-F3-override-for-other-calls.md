@@ -5,5 +5,6 @@
 - **Fix:** a version knows a result only if it also declares the call's service itself. Otherwise the result stays with the call's version, or its key pauses.
 - **Rejected:** treating the deployment of a previous jar as a rollback. It changes what the next `rollback` activates, and misses a reverted build, which has a new hash.
 - **Cost:** a version that drops a service cannot take over its remaining results. If the call's version cannot handle them, their keys pause until a version declares the service.
-- **Open (F3):** both versions use one service, and the current one ignores the call's name. The runtime cannot tell that from a handler that knows the result and needs no effect; see the options in [result versions](../result-versions.md).
-- **Tests:** `ResultVersionTest.resultStaysOnItsVersionIfAJarWithoutItsServiceIsDeployedAgain` and `resultOfARetiredVersionPausesIfTheCurrentOneLacksItsService`. `resultOfARetiredVersionPausesIfTheCurrentOneIgnoresItsName` is the expected failure.
+- **Second fix (F3):** both versions can use one service, while the current one ignores the call's name. A run without an effect therefore does not consume another version's result. The call's version runs instead, and if that is not loaded, the key pauses or a refusal becomes a dead letter. See [result versions](../result-versions.md).
+- **Cost of the second fix:** if a jar is unloaded while its calls are open, a result that the next version ignores on purpose pauses its key too, until a version calls `abandonCall` or an operator skips it. A result that changes version has the key's inline data encoded twice more.
+- **Tests:** `ResultVersionTest`: `resultStaysOnItsVersionIfAJarWithoutItsServiceIsDeployedAgain`, `resultOfARetiredVersionPauses*` and `resultThatTheCurrentVersionIgnores*`.

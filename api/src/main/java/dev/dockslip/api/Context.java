@@ -112,8 +112,9 @@ public interface Context {
    *
    * <p>A failure discards the invocation's changes, so the key's next input could repeat a call
    * under a new id. An input therefore becomes a dead letter only if each of its calls was refused
-   * or is abandoned. Otherwise the key pauses. This method cancels nothing, and has no effect if
-   * the handler returns.
+   * or is abandoned. Otherwise the key pauses. This method cancels nothing. If the handler returns,
+   * it matters only for the result of another application version's call, which a run without an
+   * effect must abandon.
    *
    * @throws IllegalArgumentException if there is no such call
    */

@@ -73,6 +73,9 @@ public final class Execution implements HandlerRun {
   private volatile @Nullable String violationText;
   private volatile @Nullable String stackTrace;
 
+  /** The version that has run after the current one ignored its {@link ForeignResult}. */
+  private volatile @Nullable Application fallbackVersion;
+
   Execution(InvocationEnvironment environment, KeyRow row, Invocation invocation, Source source) {
     this.environment = environment;
     this.keyId = row.id;
@@ -115,8 +118,13 @@ public final class Execution implements HandlerRun {
   public void execute() {
     isStarted = true;
     if (!isAbandoned && violation == null) {
+      ForeignResult foreign =
+          ForeignResult.findBeforeRun(environment.application(), keyId, invocation, row.data);
       InvocationContext context = new InvocationContext(environment, keyId, invocation, row.data);
       result = context.runHandler();
+      if (foreign != null && foreign.isIgnoredBy(context, result)) {
+        context = handleIgnoredResult(foreign, context);
+      }
       if (result instanceof RunResult.Failed failure) {
         unabandonedCall = context.findUnabandonedCall();
         describeFailure(failure);
@@ -126,6 +134,24 @@ public final class Execution implements HandlerRun {
         hasRequestIndependentCallIds = context.hasRequestIndependentCallIds();
       }
     }
+  }
+
+  /** Replaces the result of {@code ignoringContext}, and returns the context of the new one. */
+  private InvocationContext handleIgnoredResult(
+      ForeignResult foreign, InvocationContext ignoringContext) {
+    fallbackVersion = foreign.getOrigin();
+    if (fallbackVersion == null) {
+      result = foreign.createFailure();
+      return ignoringContext;
+    }
+    Invocation pinned = invocation.withFailedVersion(environment.application().version());
+    InvocationContext context = new InvocationContext(environment, keyId, pinned, row.data);
+    context.requireVersion();
+    result = context.runHandler();
+    if (result instanceof RunResult.Failed failure) {
+      result = foreign.describeOriginFailure(failure);
+    }
+    return context;
   }
 
   /** The methods of a handler's exception are application code, which only this thread may run. */
@@ -187,7 +213,10 @@ public final class Execution implements HandlerRun {
 
   /** Returns the version of the application that this run uses. */
   public Application getApplication() {
-    return invocation.pin().selectApplication(environment.application());
+    Application fallback = fallbackVersion;
+    return fallback != null
+        ? fallback
+        : invocation.pin().selectApplication(environment.application());
   }
 
   boolean isStarted() {

@@ -96,6 +96,15 @@ public final class InvocationContext implements Context {
     stateListener = listener;
   }
 
+  /** Makes state that this run's version does not fit pause the key, not change the version. */
+  void requireVersion() {
+    guard.resultVersion = ResultVersion.REQUIRED;
+  }
+
+  boolean hasAbandonedCalls() {
+    return finalRun.calls.hasAbandonedCalls();
+  }
+
   /** Makes a replay derive call ids without the request, if the release of its record did. */
   public void matchCallIdFormat(List<CallRequest> recordedAsyncCalls) {
     if (!recordedAsyncCalls.isEmpty()) {
@@ -244,12 +253,11 @@ public final class InvocationContext implements Context {
       return;
     }
     String version = invocation.pin().version();
-    Application origin = environment.application().otherVersions().get(version);
     boolean isOverridden = application.handlesCallResults(keyId.getKeyType());
     // Only the default onCallResult pauses the key for a late response by itself.
     if (result.needsHandler()
         || (result.isLate() && isOverridden)
-        || (origin != null && origin.handlesCallResults(keyId.getKeyType()))) {
+        || ForeignResult.findHandlingOrigin(environment.application(), keyId, invocation) != null) {
       throw guard.abort(
           new RunResult.Failed(
               invocation.redriven() ? RunResult.Recovery.DEAD_LETTER : RunResult.Recovery.PAUSE,

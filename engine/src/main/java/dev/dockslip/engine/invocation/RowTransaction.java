@@ -110,6 +110,15 @@ public final class RowTransaction implements RowWriter {
     return byteCount == 0;
   }
 
+  /** Returns false if every change only repeats what the base has. */
+  boolean differsFromBase() {
+    return !deletedPrefixes.isEmpty()
+        || changes.entrySet().stream()
+            .anyMatch(
+                change ->
+                    !Arrays.equals(change.getValue().orElse(null), base.get(change.getKey())));
+  }
+
   long getByteCount() {
     return byteCount;
   }

@@ -8,8 +8,8 @@ import dev.dockslip.api.CallResult;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ValueState;
+import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Deployment;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
 import java.time.Duration;
@@ -104,13 +104,109 @@ class ResultVersionTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "DEPLOY2-F3", message = "v2 made it")
   void resultOfARetiredVersionPausesIfTheCurrentOneIgnoresItsName() {
     startHoldOfSecondVersion(/* hasServiceBefore= */ true);
     retireSecondVersionWithResultInInbox();
     runFor(Duration.ofSeconds(5));
 
-    assertThat(readKey("key").error()).contains("v2 made it");
+    assertThat(readKey("key").error()).contains("v2 made it", "v1 ran now");
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertThat(waitUntilPaused("key").error()).contains("v2 made it");
+    deployVersion("v2");
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  void resultOfARetiredVersionPausesIfTheCurrentOneOnlyRewritesTheState() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    retireSecondVersionWithResultInInbox();
+    addVersion(
+        "v3",
+        ResultVersionTest::updateFirst,
+        context -> context.state(FIRST).set(context.state(FIRST).get().orElseThrow()));
+    deployVersion("v3");
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    assertThat(waitUntilPaused("key").error()).contains("v2 made it", "v3 ran now");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionConsumesAForeignResultWithAnEffectOrByAbandoningIt(boolean abandonsCall) {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    retireSecondVersionWithResultInInbox();
+    addVersion(
+        "v3",
+        ResultVersionTest::updateFirst,
+        abandonsCall ? context -> context.abandonCall("hold") : ResultVersionTest::updateFirst);
+    deployVersion("v3");
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    processEvent("key", "ping");
+    assertThat(readKey("key").error()).isEmpty();
+  }
+
+  @Test
+  void ignoredRefusalOfARetiredVersionBecomesADeadLetter() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    commitDeployment(deployment.rollBack());
+    commitDeployment(deployment.retireVersions(List.of("v2")));
+
+    services.responder = _ -> new AttemptResult.Definite(402, new byte[0]);
+
+    pollUntil(
+        "the refusal is a dead letter",
+        () -> !awaitResult(client.getAdmin().listDeadLetters(1)).isEmpty());
+    processEvent("key", "ping");
+  }
+
+  @Test
+  void resultThatTheCurrentVersionIgnoresReturnsToAVersionWhoseFieldIsAbsent() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    deployVersion("v1");
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  void resultThatTheCurrentVersionIgnoresReturnsToAnEarlierOneAndKeepsAddedFields() {
+    startHoldOfFirstVersion(
+        context -> {
+          updateFirst(context);
+          context.emit(LOG, context.call("capture", PAYMENTS, "request").isEmpty() ? "" : "done");
+        });
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertEmits("key", "done");
+    assertThat(new String(readKey("key").values().getFirst().value(), UTF_8))
+        .isEqualTo("{\"pingCount\":2,\"note\":\"added\"}");
+  }
+
+  @Test
+  void resultThatBothVersionsIgnorePausesNoKey() {
+    startHoldOfFirstVersion(context -> context.state(FIRST).get().orElseThrow());
+
+    services.responder = RecordingServices::answerWithIndex;
+    pollUntil("the call has ended", () -> readKey("key").openCalls().isEmpty());
+
+    processEvent("key", "ping");
+    assertThat(readKey("key").error()).isEmpty();
+  }
+
+  @Test
+  void resultThatTheCurrentVersionIgnoresPausesIfItsOwnCannotReadTheState() {
+    startHoldOfFirstVersion(context -> context.state(ValueState.of("shipment", Long.class)).get());
+
+    services.responder = RecordingServices::answerWithIndex;
+
+    assertThat(waitUntilPaused("key").error())
+        .contains("v1 made it", "v2 ran now", "state 'shipment' cannot be decoded");
   }
 
   @Test
@@ -169,6 +265,16 @@ class ResultVersionTest extends SimulatedScenario {
     processEvent("key", "ping");
     deployVersion("v2");
     processEvent("key", "hold");
+  }
+
+  /** The second version ignores holds, and has written its field since the call. */
+  private void startHoldOfFirstVersion(Consumer<Context> resultHandler) {
+    addVersion("v1", ResultVersionTest::updateFirst, resultHandler);
+    addVersion("v2", ResultVersionTest::updateSecond, _ -> {});
+    startWithFirstVersion();
+    processEvent("key", "hold");
+    deployVersion("v2");
+    processEvent("key", "ping");
   }
 
   private void retireSecondVersionWithResultInInbox() {
