@@ -5,10 +5,20 @@ The subscription was still absent on two partitions, so its members got 135 of t
 
 **Cause.** The failed creation had claimed member 1's partition, and a caller takes a claimed partition for a complete creation.
 
-**Fix.** A manual or HTTP claim first asks all partitions, and starts the creation only if all have answered. During an outage, it creates nothing.
-Checking all partitions in every claim would close the gap entirely, but no consumer could then restart while any partition is down.
+**Fix.** A manual or HTTP claim creates the subscription in two rounds. The first stores an unclaimed cursor on every partition. Only then does the second claim them, so a claimed partition proves a complete creation.
 
-**Test.** `ConsumerClaimTest.claimThatFailsDuringAnOutageLetsNoOtherClaimSucceed`.
+The first round is a conditional claim with the sign bit set in its condition, which a node of `103c1311` simply refuses. The unclaimed cursor has a unique epoch from a range that no claim uses.
+Epoch 0 would have let a delayed deletion remove a subscription that was created again. No row or message changes its layout.
 
-**Cost and limits.** One more round trip to each partition in a subscription's first claim. An outage that begins between that round trip and the creation still leaves the gap,
-until the failed claim is repeated: `claimThatAnOutageInterruptsLetsNoOtherClaimSucceed` is expected to fail. Closing it needs a request that creates a cursor without claiming it.
+**Other options.**
+
+| option | verdict |
+| --- | --- |
+| Only ask all partitions first | The first fix. An outage that began after their answers left the gap |
+| Check all partitions in every claim | No consumer could restart while any partition is down |
+| Omit the second round | Each member's first claim would need all partitions |
+
+**Tests.** `ConsumerClaimTest.claimThatFailsDuringAnOutageLetsNoOtherClaimSucceed` and `claimThatAnOutageInterruptsLetsNoOtherClaimSucceed`.
+
+**Cost and limits.** A subscription's first claim takes two more round trips and one more commit on each partition. If it fails, the partitions that it has reached keep their emits until the subscription is read or deleted.
+A leader on `103c1311` only answers in the first round, so the first fix's gap lasts until the upgrade has ended. A Java consumer of the same name claims its share before its creation is complete, so it must stay until it has reached all partitions.

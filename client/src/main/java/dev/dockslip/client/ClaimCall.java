@@ -1,5 +1,6 @@
 package dev.dockslip.client;
 
+import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
@@ -26,6 +27,7 @@ final class ClaimCall {
   private final Consumer<Response.Claimed> onSuccess;
   private final Consumer<DockslipException> onFailure;
   private @Nullable PartitionCall<?> call;
+  private boolean isCreation;
 
   ClaimCall(
       Router router,
@@ -42,6 +44,12 @@ final class ClaimCall {
 
   void start(Duration timeout) {
     claimConditionally(Request.UNKNOWN_VERSION, timeout);
+  }
+
+  /** Like {@link #start}, but the attempts only create the subscription, so each is refused. */
+  void startCreation(Duration timeout) {
+    isCreation = true;
+    start(timeout);
   }
 
   /** Stops retrying. No callback runs afterwards. */
@@ -67,7 +75,9 @@ final class ClaimCall {
                     result,
                     () ->
                         claimConditionally(
-                            result.claim().epoch(),
+                            isCreation
+                                ? ClaimConditions.toCreationRequest(result.claim().epoch())
+                                : result.claim().epoch(),
                             timeout.minusNanos(router.getLoop().getNanoTime() - startTimeNanos)));
               }
             },

@@ -9,6 +9,8 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -154,12 +156,16 @@ public final class ManualConsumer<T> {
 
   /** Claims {@code partition} last, so that the repeat of a failed claim repeats the creation. */
   private ClaimCall.Guard createGuard(int partition, CompletableFuture<?> result) {
+    AtomicBoolean isCreationComplete = new AtomicBoolean();
     return (refusal, nextAttempt) -> {
+      long condition = refusal.claim().epoch();
       DockslipException failure =
           SubscriptionCreation.findDeletionFailure(subscription, refusal, maxDeletionTime);
       if (failure != null) {
         result.completeExceptionally(failure);
-      } else if (refusal.isDeclared() || ClaimConditions.isClaimed(refusal.claim().epoch())) {
+      } else if (refusal.isDeclared()
+          || ClaimConditions.isClaimed(condition)
+          || (isCreationComplete.get() && ClaimConditions.isCreated(condition))) {
         nextAttempt.run();
       } else {
         var unused =
@@ -167,6 +173,7 @@ public final class ManualConsumer<T> {
                 .whenComplete(
                     (created, cause) -> {
                       if (cause == null) {
+                        isCreationComplete.set(true);
                         nextAttempt.run();
                       } else {
                         result.completeExceptionally(cause);
@@ -177,30 +184,32 @@ public final class ManualConsumer<T> {
   }
 
   /**
-   * Starts only once all partitions have answered, because another caller that finds its partition
-   * claimed takes the creation for complete.
+   * Claims the others only once all partitions have the subscription, because another caller that
+   * finds its partition claimed takes the creation for complete.
    */
   private CompletableFuture<Void> createOnOtherPartitions(int partition) {
     if (creation.isDone()) {
       creation =
-          readDeletionTime()
-              .thenCompose(
-                  deletionTime ->
-                      router
-                          .getLoop()
-                          .<Void>startOperation(
-                              result ->
-                                  new SubscriptionCreation(
-                                          router,
-                                          output.name(),
-                                          subscription,
-                                          maxDeletionTime,
-                                          router.getRequestTimeout(),
-                                          () -> result.complete(null),
-                                          result::completeExceptionally)
-                                      .createOnOthers(partition)));
+          runCreationStep(SubscriptionCreation::createWithoutClaims)
+              .thenCompose(created -> runCreationStep(step -> step.createOnOthers(partition)));
     }
     return creation;
+  }
+
+  private CompletableFuture<Void> runCreationStep(Consumer<SubscriptionCreation> starter) {
+    return router
+        .getLoop()
+        .<Void>startOperation(
+            result ->
+                starter.accept(
+                    new SubscriptionCreation(
+                        router,
+                        output.name(),
+                        subscription,
+                        maxDeletionTime,
+                        router.getRequestTimeout(),
+                        () -> result.complete(null),
+                        result::completeExceptionally)));
   }
 
   /** The client learns of a split before any later answer of its parent. */

@@ -29,6 +29,7 @@ final class SubscriptionCreation {
   private final Consumer<DockslipException> onFailure;
   private final Set<Integer> visitedPartitions = new HashSet<>();
   private final Map<Integer, ClaimCall> callsByPartition = new HashMap<>();
+  private boolean claimsPartitions = true;
 
   SubscriptionCreation(
       Router router,
@@ -58,7 +59,16 @@ final class SubscriptionCreation {
                 .formatted(subscription));
   }
 
-  /** Creates the subscription on all partitions except {@code excludedPartition}. Called once. */
+  /**
+   * Creates the subscription on all partitions, and leaves it unclaimed. A leader of format 4
+   * cannot do so, and only has to answer. Called once, instead of {@link #createOnOthers}.
+   */
+  void createWithoutClaims() {
+    claimsPartitions = false;
+    visitPartitions();
+  }
+
+  /** Claims each unclaimed partition except {@code excludedPartition}. Called once. */
   void createOnOthers(int excludedPartition) {
     visitedPartitions.add(excludedPartition);
     visitPartitions();
@@ -66,6 +76,7 @@ final class SubscriptionCreation {
 
   /** Can add the partition that {@link #createOnOthers} has excluded, at any later time. */
   void createOnPartition(int partition) {
+    Set<Long> attemptedConditions = new HashSet<>();
     var call =
         new ClaimCall(
             router,
@@ -73,9 +84,15 @@ final class SubscriptionCreation {
             (refusal, nextAttempt) -> {
               DockslipException failure =
                   findDeletionFailure(subscription, refusal, maxDeletionTime);
+              long condition = refusal.claim().epoch();
               if (failure != null) {
                 fail(failure);
-              } else if (ClaimConditions.isClaimed(refusal.claim().epoch())) {
+              } else if (ClaimConditions.isClaimed(condition)) {
+                finishPartition(partition);
+              } else if (!claimsPartitions
+                  && (ClaimConditions.isCreated(condition)
+                      || !attemptedConditions.add(condition))) {
+                // Only a leader of format 4 repeats a condition.
                 finishPartition(partition);
               } else {
                 nextAttempt.run();
@@ -84,7 +101,11 @@ final class SubscriptionCreation {
             claimed -> finishPartition(partition),
             this::fail);
     callsByPartition.put(partition, call);
-    call.start(timeout);
+    if (claimsPartitions) {
+      call.start(timeout);
+    } else {
+      call.startCreation(timeout);
+    }
   }
 
   /** Sends no further request. No callback runs afterwards. */

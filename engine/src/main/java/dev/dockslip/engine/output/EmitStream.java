@@ -247,9 +247,17 @@ public final class EmitStream {
 
   /** Gives {@code subscriber} a new epoch. A new subscriber starts with the oldest kept emit. */
   Cursor claimCursor(String subscriber) {
+    return assignEpoch(subscriber, ++lastEpoch);
+  }
+
+  /** Like {@link #claimCursor}, with an epoch that shows that no consumer holds the cursor. */
+  Cursor createCursor(String subscriber) {
+    return assignEpoch(subscriber, ClaimConditions.forCreatedSubscription(++lastEpoch));
+  }
+
+  private Cursor assignEpoch(String subscriber, long epoch) {
     Cursor previous = cursors.get(subscriber);
-    Cursor cursor =
-        new Cursor(++lastEpoch, previous == null ? trimmedSequence : previous.sequence());
+    Cursor cursor = new Cursor(epoch, previous == null ? trimmedSequence : previous.sequence());
     cursors.put(subscriber, cursor);
     journal.reserveBytes(subscriber.getBytes(UTF_8).length + ROW_OVERHEAD_BYTES);
     markChanged();

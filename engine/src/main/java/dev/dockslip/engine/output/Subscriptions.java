@@ -6,6 +6,7 @@ import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.ReadResponses;
 import dev.dockslip.engine.processor.RequestException;
+import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.EmitSequences;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.ErrorCode;
@@ -63,6 +64,11 @@ public final class Subscriptions {
           claimSubscription(
               new Request.Claim(request.partition(), request.output(), request.subscription())));
     }
+    if (request.expectedEpoch() == ClaimConditions.toCreationRequest(condition)
+        && !wasClaimed(request)) {
+      prepareCursor(request);
+      condition = output.createCursor(request.subscription()).epoch();
+    }
     boolean exists = output.getCursors().containsKey(request.subscription());
     List<String> declared =
         context.application().outputs().getOrDefault(request.output(), List.of());
@@ -73,7 +79,7 @@ public final class Subscriptions {
         condition, exists ? 0 : deletions.getDeletionTime(request));
   }
 
-  /** Returns whether any consumer has claimed the subscription on this partition. */
+  /** Returns whether any consumer has created or claimed the subscription on this partition. */
   public boolean wasClaimed(Request.ToSubscription request) {
     EmitStream.Cursor cursor =
         streams.getOutput(request.output()).getCursors().get(request.subscription());
@@ -81,6 +87,16 @@ public final class Subscriptions {
   }
 
   public Response.Claimed claimSubscription(Request.Claim request) {
+    prepareCursor(request);
+    endWaitingFetch(request);
+    EmitStream output = streams.getOutput(request.output());
+    EmitStream.Cursor cursor = output.claimCursor(request.subscription());
+    return new Response.Claimed(
+        cursor.epoch(), cursor.sequence(), output.getHistoryId(cursor.sequence()));
+  }
+
+  /** Refuses a subscription that cannot be created, and announces one that is new. */
+  private void prepareCursor(Request.ToSubscription request) {
     RequestException.validate(() -> Limits.checkKey("subscription name", request.subscription()));
     EmitStream output = streams.getOutput(request.output());
     if (!output.getCursors().containsKey(request.subscription())) {
@@ -90,10 +106,6 @@ public final class Subscriptions {
     if (!wasClaimed(request)) {
       context.host().onSubscriptionCreated(request.output(), request.subscription());
     }
-    endWaitingFetch(request);
-    EmitStream.Cursor cursor = output.claimCursor(request.subscription());
-    return new Response.Claimed(
-        cursor.epoch(), cursor.sequence(), output.getHistoryId(cursor.sequence()));
   }
 
   public void fetchEmits(Caller caller, Request.Fetch request, KeyReadReserve reserve) {

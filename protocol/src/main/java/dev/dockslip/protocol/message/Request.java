@@ -658,7 +658,9 @@ public sealed interface Request extends Message {
    * Like {@link Claim}, but a delayed attempt cannot fence a later one. Answered by {@link
    * Response.ClaimResult}.
    *
-   * @param expectedEpoch the epoch that the last refusal has reported, or {@link #UNKNOWN_VERSION}
+   * @param expectedEpoch the epoch that the last refusal has reported, {@link #UNKNOWN_VERSION}, or
+   *     a result of {@link dev.dockslip.protocol.ClaimConditions#toCreationRequest}, whose answer
+   *     is a refusal with the new condition
    */
   record ConditionalClaim(int partition, String output, String subscription, long expectedEpoch)
       implements ToSubscription {}

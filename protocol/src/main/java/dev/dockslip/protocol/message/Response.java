@@ -336,8 +336,8 @@ public sealed interface Response extends Message {
   record Claimed(long epoch, long acknowledgedSequence, long historyId) implements Response {}
 
   /**
-   * Without {@code isClaimed}, nothing has changed, and {@code claim} has the current condition as
-   * its epoch.
+   * Without {@code isClaimed}, no consumer was fenced, and {@code claim} has the current condition
+   * as its epoch.
    */
   record ClaimResult(boolean isClaimed, Claimed claim) implements Response {
     /** Refuses a claim. Format 4 has 0 in the place of {@code deletionTime}. */

@@ -8,9 +8,9 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -130,7 +130,6 @@ class ConsumerClaimTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "CONN3-F1", message = "the second claim has succeeded")
   void claimThatAnOutageInterruptsLetsNoOtherClaimSucceed() {
     startUnreplicatedCluster();
     SimulatedNode slowNode = cluster.findLeader(2).orElseThrow();
@@ -149,6 +148,37 @@ class ConsumerClaimTest extends SimulatedScenario {
     waitUntil("the second claim has ended", second::isDone);
 
     assertThat(!second.isCompletedExceptionally()).as("the second claim has succeeded").isFalse();
+  }
+
+  @Test
+  void claimAfterACompleteCreationNeedsOnlyItsPartition() {
+    startUnreplicatedCluster();
+    awaitResult(client.getManualConsumer(LOG, "reports").claimPartition(0));
+    cluster.findLeader(2).orElseThrow().kill();
+    ManualConsumer<String> later = client.getManualConsumer(LOG, "reports");
+
+    Cursor cursor = awaitResult(later.claimPartition(1));
+
+    assertThat(countEmits(later, 1, cursor)).isZero();
+  }
+
+  @Test
+  void delayedCreationDoesNotRecreateADeletedSubscription() {
+    startsConsumer = false;
+    startCluster();
+    RawConnection connection = connectToLeader();
+    var creation =
+        new Request.ConditionalClaim(
+            0, LOG.name(), "reports", ClaimConditions.toCreationRequest(/* condition= */ 0));
+    var first = connection.exchangeRequest(creation, Response.ClaimResult.class);
+    awaitResult(client.getAdmin().deleteSubscription(LOG.name(), "reports"));
+
+    var delayed = connection.exchangeRequest(creation, Response.ClaimResult.class);
+
+    assertThat(ClaimConditions.isCreated(first.claim().epoch())).isTrue();
+    assertThat(ClaimConditions.isCreated(delayed.claim().epoch())).isFalse();
+    assertThat(awaitResult(client.getAdmin().getPartitionStatus(0)).subscriptions())
+        .noneMatch(lag -> lag.subscription().equals("reports"));
   }
 
   @Test
