@@ -12,6 +12,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.http.Problem;
 import dev.dockslip.server.http.ProblemType;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ final class CursorToken {
    *     keys that it has claimed. 0 if it has seen none
    */
   record Position(Cursor cursor, int lastChildId) {}
+
+  private record Content(SortedMap<Integer, Position> positions, OptionalLong timelineId) {}
 
   private final Placement placement;
   private final int scopeChecksum;
@@ -70,6 +73,57 @@ final class CursorToken {
    * @throws IllegalArgumentException unless it belongs to this subscription
    */
   SortedMap<Integer, Position> decodePositions(String token) {
+    Content content = readContent(token);
+    SortedMap<Integer, Position> positions = content.positions();
+    if (mayPrecedeTimeline(content)) {
+      removeUndoneSplits(
+          positions, Placement.getRecoveryId(content.timelineId().orElse(placement.timelineId())));
+    }
+    for (int partition : positions.keySet()) {
+      if (placement.findPartitionById(partition) == null) {
+        throw new Problem(
+            ProblemType.UNAVAILABLE,
+            "the cursor has partition %d, which this node does not know yet; retry"
+                .formatted(partition));
+      }
+    }
+    addChildren(positions);
+    return positions;
+  }
+
+  /**
+   * Refuses a claim of {@code claimedIds} that omits a child whose emits {@code token} has read,
+   * and which now descends from a partition outside it. Another split has that id in this timeline,
+   * and no fetch would check the position. {@link #decodePositions} must have accepted the token.
+   */
+  void checkOmittedChildren(String token, Collection<Integer> claimedIds) {
+    Content content = readContent(token);
+    if (!mayPrecedeTimeline(content)) {
+      return;
+    }
+    Map<Integer, Position> positions = content.positions();
+    List<Integer> undoneIds =
+        positions.entrySet().stream()
+            .filter(entry -> entry.getValue().cursor().sequence() > 0)
+            .map(Map.Entry::getKey)
+            .filter(id -> !claimedIds.contains(id) && !positions.containsKey(findFoundingId(id)))
+            .toList();
+    if (!undoneIds.isEmpty()) {
+      throw createUndoneSplitProblem(undoneIds);
+    }
+  }
+
+  private int findFoundingId(int id) {
+    Placement.Origin origin = requireNonNull(placement.findPartitionById(id)).origin();
+    return origin == null ? id : findFoundingId(origin.parentId());
+  }
+
+  /** A token of format 4 names no timeline. It can be from any, including the current one. */
+  private boolean mayPrecedeTimeline(Content content) {
+    return content.timelineId().orElse(Placement.FOUNDING_TIMELINE_ID) < placement.timelineId();
+  }
+
+  private Content readContent(String token) {
     SortedMap<Integer, Position> positions = new TreeMap<>();
     OptionalLong timelineId = OptionalLong.empty();
     try {
@@ -91,21 +145,7 @@ final class CursorToken {
       throw new IllegalArgumentException(
           "the cursor was not issued for this cluster, output and subscription");
     }
-    // A token of format 4 names no timeline. It can be from any, including the current one.
-    if (timelineId.orElse(Placement.FOUNDING_TIMELINE_ID) < placement.timelineId()) {
-      removeUndoneSplits(
-          positions, Placement.getRecoveryId(timelineId.orElse(placement.timelineId())));
-    }
-    for (int partition : positions.keySet()) {
-      if (placement.findPartitionById(partition) == null) {
-        throw new Problem(
-            ProblemType.UNAVAILABLE,
-            "the cursor has partition %d, which this node does not know yet; retry"
-                .formatted(partition));
-      }
-    }
-    addChildren(positions);
-    return positions;
+    return new Content(positions, timelineId);
   }
 
   /**
@@ -118,10 +158,7 @@ final class CursorToken {
     if (undoneIds.size() == positions.size()
         || undoneIds.stream()
             .anyMatch(id -> requireNonNull(positions.get(id)).cursor().sequence() > 0)) {
-      throw new Problem(
-          ProblemType.CONFLICT,
-          "the cursor has partitions %s, whose split a forced recovery or a restore has undone, so their emits are lost; claim without a cursor to resume from the acknowledged one"
-              .formatted(undoneIds));
+      throw createUndoneSplitProblem(undoneIds);
     }
     undoneIds.forEach(positions::remove);
     positions.replaceAll(
@@ -164,6 +201,13 @@ final class CursorToken {
             new Position(new Cursor(parent.cursor().epoch(), 0, 0), /* lastChildId= */ 0));
       }
     }
+  }
+
+  private static Problem createUndoneSplitProblem(List<Integer> undoneIds) {
+    return new Problem(
+        ProblemType.CONFLICT,
+        "the cursor has partitions %s, whose split a forced recovery or a restore has undone, so their emits are lost; claim without a cursor to resume from the acknowledged one"
+            .formatted(undoneIds));
   }
 
   private static Cursor readCursor(ByteReader reader) {

@@ -83,11 +83,15 @@ final class SubscriptionRequest {
             : Json.decode(body, ClaimBody.class);
     SortedMap<Integer, Cursor> stored =
         claim.cursor() == null ? new TreeMap<>() : decodeCursors(claim.cursor());
+    Collection<Integer> claimedIds = selectPartitions(claim, stored);
+    if (claim.cursor() != null) {
+      token.checkOmittedChildren(claim.cursor(), claimedIds);
+    }
     ManualConsumer<byte[]> claimant =
         consumer.withMaxDeletionTime(ClaimPreconditions.getMaxDeletionTime(request));
     SortedMap<Integer, Cursor> cursors = Collections.synchronizedSortedMap(new TreeMap<>());
     List<CompletableFuture<Void>> claims = new ArrayList<>();
-    for (int partition : selectPartitions(claim, stored)) {
+    for (int partition : claimedIds) {
       claims.add(
           claimant
               .claimPartition(partition)

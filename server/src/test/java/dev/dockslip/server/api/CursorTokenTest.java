@@ -1,6 +1,7 @@
 package dev.dockslip.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.client.Cursor;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cursor with a child that the node lacks: its split is either very new, or undone. */
 final class CursorTokenTest {
@@ -95,6 +98,38 @@ final class CursorTokenTest {
   }
 
   @Test
+  void cursorWithoutATimelineConflictsIfAnotherShareHasItsChildsId() {
+    Placement split = splitRestoredPartition(/* parentId= */ 1, RECOVERY_ID);
+
+    assertClaimRefused(split, removeTimeline(encodeToken(FOUNDED, /* childSequence= */ 3)));
+  }
+
+  @Test
+  void cursorConflictsIfAnotherShareHadItsChildsIdInAnEarlierHistory() {
+    Placement split = splitRestoredPartition(/* parentId= */ 1, /* recoveryId= */ 0);
+
+    assertClaimRefused(split, encodeToken(FOUNDED, /* childSequence= */ 3));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "it has read nothing of the child, 1, 0, false, false",
+    "the child is excluded from its founding share, 0, 3, false, false",
+    "the claim lists the child, 1, 3, true, false",
+    "it is from the current timeline, 1, 3, false, true"
+  })
+  void cursorWithAChildCanBeClaimedIf(
+      String reason, int parentId, long childSequence, boolean isListed, boolean isCurrent) {
+    Placement split = splitRestoredPartition(parentId, /* recoveryId= */ 0);
+    String text = encodeToken(isCurrent ? split : FOUNDED, childSequence);
+    List<Integer> claimedIds = isListed ? List.of(0, 2) : List.of(0);
+
+    assertThatCode(() -> createToken(split).checkOmittedChildren(text, claimedIds))
+        .as(reason)
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void cursorKeepsASequenceOfARestoresRange() {
     long historyId =
         EmitSequences.createHistoryId(
@@ -105,6 +140,24 @@ final class CursorTokenTest {
     CursorToken token = createToken(RESTORED);
 
     assertThat(token.decodePositions(token.encodePositions(positions))).isEqualTo(positions);
+  }
+
+  /** Returns the restored cluster with a second founding partition, 1, and the child 2. */
+  private static Placement splitRestoredPartition(int parentId, int recoveryId) {
+    return RESTORED.addPartitions(
+        List.of(
+            new Placement.Partition(1, 2L << 60, List.of(1)),
+            new Placement.Partition(2, (2L * parentId + 1) << 60, List.of(1))
+                .withOrigin(new Placement.Origin(parentId, recoveryId, /* pending= */ false))));
+  }
+
+  private static void assertClaimRefused(Placement placement, String text) {
+    CursorToken token = createToken(placement);
+    assertThat(token.decodePositions(text)).containsOnlyKeys(0, 2);
+    assertThatThrownBy(() -> token.checkOmittedChildren(text, /* claimedIds= */ List.of(0)))
+        .isInstanceOfSatisfying(
+            Problem.class,
+            problem -> assertThat(problem.getType()).isEqualTo(ProblemType.CONFLICT));
   }
 
   /** Returns {@code text} as a node of format 4 encodes it. */
