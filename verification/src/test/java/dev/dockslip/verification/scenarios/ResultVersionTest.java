@@ -190,7 +190,7 @@ class ResultVersionTest extends SimulatedScenario {
 
   @Test
   void resultThatBothVersionsIgnorePausesNoKey() {
-    startHoldOfFirstVersion(context -> context.state(FIRST).get().orElseThrow());
+    startHoldOfFirstVersion(context -> context.state(FIRST).get());
 
     services.responder = RecordingServices::answerWithIndex;
     pollUntil("the call has ended", () -> readKey("key").openCalls().isEmpty());
