@@ -246,6 +246,7 @@ final class LogWriter {
     BatchHeader.encodeBatch(writeBuffer, batch.records(), nonce, batch.address());
     batch.segment().summary.addBatch(writeBuffer, requireNonNull(BatchHeader.decode(writeBuffer)));
     BatchParity.writeParity(writeBuffer.limit(writeBytes), blockBytes);
+    cache.onWritten(batch.address(), writeBuffer, batch.paddedBytes());
     DiskFile file = batch.segment().file.handle();
     file.write(batch.address() - batch.segment().startAddress, writeBuffer);
     // The fsync is its own task, so that a simulator can crash between the two.

@@ -9,13 +9,19 @@ import org.jspecify.annotations.Nullable;
 /** A copy of a range of {@link EntrySlots}, and a reference to each segment that it points into. */
 final class StoredLogWindow implements LogWindow {
   private final int partition;
+  private final EntryCache cache;
   private final EntryReader reader;
 
   private final EntrySlots slots;
   private final NavigableMap<Long, Segment> segmentsByAddress;
 
   StoredLogWindow(
-      PartitionIndex partitionIndex, EntryReader reader, long firstIndex, long lastIndex) {
+      PartitionIndex partitionIndex,
+      EntryCache cache,
+      EntryReader reader,
+      long firstIndex,
+      long lastIndex) {
+    this.cache = cache;
     this.reader = reader;
     partition = partitionIndex.partition;
     slots = partitionIndex.slots.copyRange(firstIndex, lastIndex);
@@ -27,9 +33,9 @@ final class StoredLogWindow implements LogWindow {
     if (!slots.containsEntry(index)) {
       return null;
     }
-    LogRecord record = slots.getCachedRecord(index);
-    if (record != null) {
-      return record.entry;
+    Entry cachedEntry = cache.findEntry(slots, index);
+    if (cachedEntry != null) {
+      return cachedEntry;
     }
     long address = slots.getAddress(index);
     Segment segment = requireNonNull(segmentsByAddress.floorEntry(address)).getValue();

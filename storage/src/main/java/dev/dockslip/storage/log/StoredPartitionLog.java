@@ -89,33 +89,34 @@ final class StoredPartitionLog implements PartitionLog {
     List<Entry> entries = new ArrayList<>();
     long endIndex = findEndIndex(firstIndex, lastIndex, maxBytes);
     for (long index = firstIndex; index < endIndex; index++) {
-      LogRecord record = partitionIndex.slots.getCachedRecord(index);
-      if (record == null) {
+      Entry entry = cache.findEntry(partitionIndex.slots, index);
+      if (entry == null) {
         break;
       }
-      entries.add(record.entry);
+      entries.add(entry);
     }
     return entries;
   }
 
   @Override
   public void read(long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
-    // Eviction is in append order, so the cached entries are a suffix of the log.
-    List<EntryReader.Location> locations = new ArrayList<>();
+    // The entries that are not yet durable are cached, and are a suffix of the log.
     List<Entry> cachedEntries = new ArrayList<>();
     long endIndex = findEndIndex(firstIndex, lastIndex, maxBytes);
+    for (Entry entry;
+        endIndex > firstIndex
+            && (entry = cache.findEntry(partitionIndex.slots, endIndex - 1)) != null;
+        endIndex--) {
+      cachedEntries.add(entry);
+    }
+    List<EntryReader.Location> locations = new ArrayList<>();
     for (long index = firstIndex; index < endIndex; index++) {
-      LogRecord record = partitionIndex.slots.getCachedRecord(index);
-      if (record == null) {
-        locations.add(reader.locateEntry(partitionIndex, index));
-      } else {
-        cachedEntries.add(record.entry);
-      }
+      locations.add(reader.locateEntry(partitionIndex, index));
     }
     reader.readEntries(
         locations,
         entries -> {
-          entries.addAll(cachedEntries);
+          entries.addAll(cachedEntries.reversed());
           callback.accept(entries.stream().takeWhile(this::isRetained).toList());
         });
   }
@@ -123,7 +124,7 @@ final class StoredPartitionLog implements PartitionLog {
   @Override
   public LogWindow openWindow(long firstIndex, long lastIndex) {
     return new StoredLogWindow(
-        partitionIndex, reader, Math.max(firstIndex, getBaseIndex() + 1), lastIndex);
+        partitionIndex, cache, reader, Math.max(firstIndex, getBaseIndex() + 1), lastIndex);
   }
 
   /** Returns the index after the retained entries that fit, of which the first always does. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,7 +215,7 @@ final class PointRowStore {
 
   /** Appends rows to new segments. A row's predecessor stays live until its file is complete. */
   private final class Appender {
-    private final List<Predecessor> predecessors = new ArrayList<>();
+    private LongStream.Builder predecessors = LongStream.builder();
     private @Nullable SegmentWriter writer;
 
     void addRow(PointRow row, Predecessor predecessor) {
@@ -223,7 +224,7 @@ final class PointRowStore {
         newSegmentNumbers.add(writer.number);
       }
       writer.addRow(row);
-      predecessors.add(predecessor);
+      predecessors.add(predecessor.pack());
       if (writer.isFull()) {
         finishSegment();
       }
@@ -241,12 +242,12 @@ final class PointRowStore {
       }
       writer.finish();
       BitSet ordinals = new BitSet();
-      ordinals.set(0, predecessors.size());
+      ordinals.set(0, writer.getRowCount());
       SegmentUsage usage = index.openSegment(writer.number, ordinals);
       usage.hasUnstoredChanges = true;
-      index.indexNewRows(usage, predecessors);
+      index.indexNewRows(usage, predecessors.build().toArray());
       writer = null;
-      predecessors.clear();
+      predecessors = LongStream.builder();
     }
   }
 }

@@ -44,7 +44,20 @@ final class RowIndex {
    *
    * @param isHashUnshared promises that the file has no other live row with the change's hash
    */
-  record Predecessor(@Nullable RowLocation location, boolean isHashUnshared) {}
+  record Predecessor(@Nullable RowLocation location, boolean isHashUnshared) {
+    /**
+     * Returns the reference, the size and the flag in 32, 31 and 1 bits. A young collection would
+     * have to copy the objects of a whole segment's rows.
+     */
+    long pack() {
+      long flag = isHashUnshared ? 1 : 0;
+      return location == null
+          ? flag
+          : (long) createReference(location.usage(), location.ordinal()) << Integer.SIZE
+              | (long) location.rowBytes() << 1
+              | flag;
+    }
+  }
 
   private final SegmentDirectory directory;
   private final Path path;
@@ -122,10 +135,14 @@ final class RowIndex {
     }
   }
 
-  /** Indexes the rows of a new segment, in place of their {@code predecessors}. */
-  void indexNewRows(SegmentUsage usage, List<Predecessor> predecessors) {
+  /** Indexes the rows of a new segment, in place of their packed {@code predecessors}. */
+  void indexNewRows(SegmentUsage usage, long[] predecessors) {
     int[] hashes = usage.makeResident();
-    slots.reserve((int) predecessors.stream().filter(row -> !isResident(row.location)).count());
+    int addedCount = 0;
+    for (long predecessor : predecessors) {
+      addedCount += isResident(unpackLocation(predecessor, /* hash= */ 0)) ? 0 : 1;
+    }
+    slots.reserve(addedCount);
     for (int start = 0; start < hashes.length; start += UPDATE_BATCH_SIZE) {
       int firstOrdinal = start;
       int endOrdinal = Math.min(hashes.length, start + UPDATE_BATCH_SIZE);
@@ -135,10 +152,9 @@ final class RowIndex {
       runExclusively(
           () -> {
             for (int ordinal = firstOrdinal; ordinal < endOrdinal; ordinal++) {
-              Predecessor predecessor = predecessors.get(ordinal);
-              slots.replace(
-                  markDead(predecessor.location), createSlot(hashes[ordinal], usage, ordinal));
-              usage.unsharedRows.set(ordinal, predecessor.isHashUnshared);
+              RowLocation previous = unpackLocation(predecessors[ordinal], hashes[ordinal]);
+              slots.replace(markDead(previous), createSlot(hashes[ordinal], usage, ordinal));
+              usage.unsharedRows.set(ordinal, (predecessors[ordinal] & 1) != 0);
             }
           });
     }
@@ -341,6 +357,18 @@ final class RowIndex {
         .getResidentLocation(hash, reference & (RowSegment.MAX_ROW_COUNT - 1));
   }
 
+  /** Returns the location of a {@link Predecessor#pack}, without its offset. */
+  private @Nullable RowLocation unpackLocation(long predecessor, int hash) {
+    int reference = (int) (predecessor >>> Integer.SIZE);
+    int rowBytes = (int) predecessor >>> 1;
+    if (rowBytes == 0) {
+      return null;
+    }
+    SegmentUsage usage = requireNonNull(segments.get(reference >>> RowSegment.ORDINAL_BITS));
+    int ordinal = reference & (RowSegment.MAX_ROW_COUNT - 1);
+    return new RowLocation(hash, usage, ordinal, /* offset= */ -1, rowBytes);
+  }
+
   private static @Nullable PointRow readMatchingRow(List<RowLocation> candidates, byte[] key) {
     for (RowLocation candidate : candidates) {
       PointRow row = candidate.readRow();
@@ -360,7 +388,11 @@ final class RowIndex {
   }
 
   private static long createSlot(int hash, SegmentUsage usage, int ordinal) {
-    return HashSlots.createSlot(hash, (usage.index << RowSegment.ORDINAL_BITS) | ordinal);
+    return HashSlots.createSlot(hash, createReference(usage, ordinal));
+  }
+
+  private static int createReference(SegmentUsage usage, int ordinal) {
+    return (usage.index << RowSegment.ORDINAL_BITS) | ordinal;
   }
 
   private static long countLiveRows(List<SegmentUsage> usages) {
