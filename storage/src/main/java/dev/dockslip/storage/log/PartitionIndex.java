@@ -15,6 +15,9 @@ final class PartitionIndex {
   /** The latest {@code RESET} or {@code BASE} record. */
   private @Nullable LogRecord baseRecord;
 
+  /** The index of the latest request for a checkpoint, which is open until that is released. */
+  long requestedIndex;
+
   private long baseIndex;
   private long releasedIndex;
   private long unreleasedBytes;
@@ -100,6 +103,7 @@ final class PartitionIndex {
     boolean isReset = record.kind == LogRecord.Kind.RESET;
     if (isReset) {
       releasedIndex = baseIndex;
+      requestedIndex = 0;
       unreleasedBytes = 0;
     }
     long lastDiscardedIndex = isReset ? Long.MAX_VALUE : baseIndex;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>When a segment is half the retention or the replay limit behind the head, the partitions
- *       with unreleased entries in it are asked for a checkpoint.
+ *       with unreleased entries in it are asked for a checkpoint. If many would be, {@link
+ *       CheckpointSpacing} asks some of them earlier.
  *   <li>When it is the whole retention behind, it has expired. Entries that are still unreleased
  *       are copied to the head, provided that at most half of the log is live: otherwise copying
  *       would gain too little, and the log grows instead.
@@ -47,6 +48,9 @@ final class SpaceReclaimer {
 
   /** The complete segments that start before this address expire, whatever the retention. */
   private long purgeAddress;
+
+  /** The start address of the head at the latest {@link #requestEarlyCheckpoints}. */
+  private long spacedHeadAddress = -1;
 
   private long retentionBytes;
 
@@ -83,6 +87,10 @@ final class SpaceReclaimer {
       Segment segment = findSegmentFrom(requestedAddress);
       requestedAddress = segment.endAddress;
       requestCheckpoints(segment);
+    }
+    if (listener != null && spacedHeadAddress != segments.getHead().startAddress) {
+      spacedHeadAddress = segments.getHead().startAddress;
+      requestEarlyCheckpoints(ageBytes);
     }
     scheduleStep();
   }
@@ -181,10 +189,31 @@ final class SpaceReclaimer {
 
   private void requestCheckpoints(Segment segment) {
     for (PartitionIndex log : getPartitionsIn(segment)) {
-      long index = log.findHighestIndexIn(segment);
-      if (index > log.getReleasedIndex() && !scheduler.isStopped()) {
-        requireNonNull(listener).onCheckpointNeeded(log.partition, index);
+      requestCheckpoint(log, log.findHighestIndexIn(segment));
+    }
+  }
+
+  private void requestEarlyCheckpoints(long ageBytes) {
+    List<CheckpointSpacing.Deadline> deadlines = new ArrayList<>();
+    for (PartitionIndex log : contents.getPartitions()) {
+      long index = log.getReleasedIndex() + 1;
+      if (log.requestedIndex < index
+          && log.slots.containsEntry(index)
+          && log.slots.getAddress(index) != LogRecord.NO_ADDRESS) {
+        Segment segment = segments.findSegment(log.slots.getAddress(index));
+        deadlines.add(new CheckpointSpacing.Deadline(log, segment.startAddress + ageBytes));
       }
+    }
+    for (PartitionIndex log :
+        CheckpointSpacing.selectDuePartitions(deadlines, segments.getHead().endAddress, ageBytes)) {
+      requestCheckpoint(log, log.getReleasedIndex() + 1);
+    }
+  }
+
+  private void requestCheckpoint(PartitionIndex log, long index) {
+    if (index > log.getReleasedIndex() && !scheduler.isStopped()) {
+      log.requestedIndex = index;
+      requireNonNull(listener).onCheckpointNeeded(log.partition, index);
     }
   }
 
