@@ -33,8 +33,8 @@ final class RowCompressor {
   /** Shifts all but the first {@link #MIN_MATCH_BYTES} out of a word. */
   private static final int PREFIX_SHIFT = (Long.BYTES - MIN_MATCH_BYTES) * Byte.SIZE;
 
-  /** The distance between probes. See journal/replica-costs.md. */
-  private static final int STEP_BYTES = 2;
+  /** The distance between probes. See journal/storage-costs.md. */
+  private static final int STEP_BYTES = 4;
 
   /** The distance after a sequence without a match, which bounds the work on random bytes. */
   private static final int LONG_STEP_BYTES = Long.BYTES;
