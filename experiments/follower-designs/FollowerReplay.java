@@ -137,7 +137,7 @@ public final class FollowerReplay {
     List<DecodedEntry> entries = commands.stream().map(DecodedEntry::new).toList();
     endStage("decode");
     List<byte[]> keys = new ArrayList<>();
-    entries.forEach(entry -> entry.collectReadKeys(keys));
+    entries.forEach(entry -> entry.collectReadKeys(cache, keys));
     RowLoad load = cache.createLoad(keys);
     endStage("find");
     if (load != null) {

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
+import dev.dockslip.storage.state.PointKeyBatch;
 import dev.dockslip.storage.state.RowCache;
-import java.nio.ByteBuffer;
+import dev.dockslip.storage.state.ValueView;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,15 +16,15 @@ public final class DecodedEntry {
   private static final byte[] DATA_PREFIX = Table.KEY_DATA.getPrefix();
 
   private final byte[] operations;
-  private final List<byte[]> patchedKeys = new ArrayList<>();
-
+  private final PointKeyBatch patchedKeys;
   private final List<byte[]> bundleKeys = new ArrayList<>();
 
   public DecodedEntry(byte[] command) {
     operations = EntryFormat.decompress(command);
+    patchedKeys = new PointKeyBatch(operations);
     for (EntryCursor cursor = new EntryCursor(operations); cursor.advance(); ) {
       if (cursor.isPatch()) {
-        patchedKeys.add(cursor.copyKey());
+        cursor.addKeyTo(patchedKeys);
       } else if (cursor.hasKeyPrefix(DATA_PREFIX)) {
         bundleKeys.add(requireNonNull(PartitionRows.findBundleKey(cursor.copyKey())));
       }
@@ -38,9 +39,11 @@ public final class DecodedEntry {
     return new EntryCursor(operations);
   }
 
-  /** Adds the keys of the point rows that {@link #applyTo} reads to {@code keys}. */
-  public void collectReadKeys(List<byte[]> keys) {
-    keys.addAll(patchedKeys);
+  /**
+   * Adds the point rows that {@link #applyTo} reads, and {@code cache} may lack, to {@code keys}.
+   */
+  public void collectReadKeys(RowCache cache, List<byte[]> keys) {
+    cache.collectMissingKeys(patchedKeys, keys);
     keys.addAll(bundleKeys);
   }
 
@@ -53,9 +56,9 @@ public final class DecodedEntry {
       switch (cursor.getOperation()) {
         case EntryFormat.PATCH -> {
           if (patchCount % RowCache.PREFETCH_BATCH_SIZE == 0) {
-            cache.prefetchRows(patchedKeys.subList(patchCount, patchedKeys.size()), key -> key);
+            cache.prefetchRows(patchedKeys, patchCount);
           }
-          applyPatch(cache, patchedKeys.get(patchCount++), cursor.readValue(), scratch.clear());
+          applyPatch(cache, patchCount++, cursor.readValue(), scratch);
         }
         case EntryFormat.PUT -> rows.put(cursor.copyKey(), cursor.copyValue());
         case EntryFormat.INSERT -> cache.insert(cursor.copyKey(), cursor.copyValue());
@@ -74,43 +77,66 @@ public final class DecodedEntry {
     storePatchedRow(
         rows,
         key,
-        ByteBuffer.wrap(before.bytes(), 0, before.getLength()),
+        new ValueView(before.bytes(), 0, before.getLength()),
         after.bytes(),
         after.getLength());
   }
 
   private static void storePatchedRow(
-      RowCache rows, byte[] key, ByteBuffer before, byte[] after, int length) {
+      RowCache rows, byte[] key, ValueView before, byte[] after, int length) {
     if (length == 0) {
       rows.delete(key);
-    } else if (!before.equals(ByteBuffer.wrap(after, 0, length))) {
+    } else if (!before.hasBytes(after, length)) {
       rows.put(key, after, 0, length);
     }
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // The view wraps a whole array.
-  private static void applyPatch(RowCache rows, byte[] key, ByteReader patch, ByteWriter target) {
+  private void applyPatch(RowCache rows, int keyIndex, ByteReader patch, ByteWriter scratch) {
     int previousHeadLength = patch.readVarintAsInt();
     int headLength = patch.readVarintAsInt();
     // A row without a head may stay as it was, and must then not count as changed.
-    boolean isInPlace = headLength > 0 && headLength == previousHeadLength;
-    ByteBuffer before = isInPlace ? rows.editPointRow(key) : rows.viewPointRow(key);
-    ByteReader source = new ByteReader(before.array(), before.position(), before.remaining());
-    source.skip(previousHeadLength);
-    if (isInPlace) {
-      System.arraycopy(
-          patch.getBuffer(), patch.skip(headLength), before.array(), before.position(), headLength);
-      Delta.applyInPlace(patch, source);
-      if (!patch.hasRemaining()) {
-        Delta.checkConsumed(source);
-        return;
-      }
-      target.writeRaw(before.array(), before.position(), source.getOffset() - before.position());
-    } else {
-      patch.transferTo(target, headLength);
+    ValueView value =
+        headLength == 0
+            ? null
+            : rows.editPointRow(patchedKeys, keyIndex, headLength - previousHeadLength);
+    if (value == null) {
+      byte[] key = patchedKeys.copyKey(keyIndex);
+      patch.transferTo(scratch.clear(), headLength);
+      finishPatch(rows, key, rows.viewPointRow(key), previousHeadLength, patch, scratch);
+      return;
     }
-    while (patch.hasRemaining()) {
-      Delta.apply(patch, source, target);
+    ByteReader source = new ByteReader(value.buffer(), value.offset(), value.length());
+    System.arraycopy(
+        patch.getBuffer(),
+        patch.skip(headLength),
+        value.buffer(),
+        source.skip(headLength),
+        headLength);
+    Delta.applyInPlace(patch, source);
+    if (patch.hasRemaining()) {
+      int patchedLength = source.getOffset() - value.offset();
+      scratch.clear().writeRaw(value.buffer(), value.offset(), patchedLength);
+      finishPatch(rows, patchedKeys.copyKey(keyIndex), value, patchedLength, patch, scratch);
+    } else {
+      Delta.checkConsumed(source);
+    }
+  }
+
+  /**
+   * Applies the remaining {@code deltas} to the bytes of {@code before} that follow the first
+   * {@code consumedLength}, and stores the result after what {@code target} has already.
+   */
+  private static void finishPatch(
+      RowCache rows,
+      byte[] key,
+      ValueView before,
+      int consumedLength,
+      ByteReader deltas,
+      ByteWriter target) {
+    ByteReader source = new ByteReader(before.buffer(), before.offset(), before.length());
+    source.skip(consumedLength);
+    while (deltas.hasRemaining()) {
+      Delta.apply(deltas, source, target);
     }
     Delta.checkConsumed(source);
     storePatchedRow(rows, key, before, target.getBuffer(), target.getSize());

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.journal;
 
 import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.storage.state.PointKeyBatch;
 import java.util.Arrays;
 
 /** Steps through the operations of one log entry, and copies only what is asked for. */
@@ -52,6 +53,11 @@ public final class EntryCursor {
 
   int getOperation() {
     return operation;
+  }
+
+  /** Adds the key, which is a point row's, to {@code keys}, whose source is this entry. */
+  void addKeyTo(PointKeyBatch keys) {
+    keys.addKey(keyOffset, keyLength);
   }
 
   public boolean hasKeyPrefix(byte[] prefix) {

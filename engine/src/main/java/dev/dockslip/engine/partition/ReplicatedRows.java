@@ -322,7 +322,7 @@ final class ReplicatedRows {
         if (entry.type() == Entry.Type.COMMAND) {
           DecodedEntry decoded = new DecodedEntry(entry.payload());
           decodedEntries.add(decoded);
-          decoded.collectReadKeys(keys);
+          decoded.collectReadKeys(cache, keys);
           byteCount += decoded.getByteCount();
         }
       }

@@ -69,24 +69,26 @@ final class PointRowTable {
     return slab.getRow(RowArena.getRowOffset(address), hash);
   }
 
-  /**
-   * Like {@link #findRow}, but moves the row to the current epoch, so that its value's bytes may be
-   * changed. Returns null for a tombstone, and for a row that a checkpoint may be reading.
-   */
-  @Nullable PointRow findWritableRow(int hash, byte[] key) {
-    long slot = findSlot(hash, key);
+  /** See {@link RowCache#editPointRow}. A row that a checkpoint may be reading has to move. */
+  @Nullable ValueView editValue(
+      int hash, byte[] key, int keyOffset, int keyEndOffset, int addedBytes) {
+    long slot = findSlot(hash, key, keyOffset, keyEndOffset);
     if (slot == HashSlots.NOT_FOUND) {
       return null;
     }
     Allocation allocation = arena.getAllocation(HashSlots.getReference(slot));
     RowSlab slab = allocation.slab;
     int row = RowArena.getRowOffset(HashSlots.getReference(slot));
-    if (slab.getValueLength(row) == TOMBSTONE_LENGTH || isFrozen(slab.getEpoch(row))) {
+    int length = slab.getValueLength(row);
+    if (length == TOMBSTONE_LENGTH
+        || isFrozen(slab.getEpoch(row))
+        || addedBytes < -length
+        || addedBytes > slab.getValueCapacity(row) - length) {
       return null;
     }
     slab.setFlag(row, RowSlab.REFERENCED, true);
     markChanged(allocation, row, /* isStored= */ true);
-    return slab.getRow(row, hash);
+    return slab.resizeValueStart(row, addedBytes);
   }
 
   /** Returns whether some row has {@code hash}, without reading it. */
@@ -98,10 +100,10 @@ final class PointRowTable {
    * Loads the slots and rows of {@code hashes} into the CPU cache. The loads of one loop are
    * independent, so their cache misses overlap.
    */
-  void prefetchRows(int[] hashes, int count) {
-    prefetchSlots(hashes, count);
+  void prefetchRows(int[] hashes, int startIndex, int endIndex) {
+    prefetchSlots(hashes, startIndex, endIndex);
     int rowCount = 0;
-    for (int index = 0; index < count; index++) {
+    for (int index = startIndex; index < endIndex; index++) {
       long slot = slots.find(hashes[index], _ -> true);
       if (slot != HashSlots.NOT_FOUND) {
         prefetchAddresses[rowCount++] = HashSlots.getReference(slot);
@@ -117,9 +119,9 @@ final class PointRowTable {
   }
 
   /** Loads the slots of {@code hashes} into the CPU cache. */
-  void prefetchSlots(int[] hashes, int count) {
+  void prefetchSlots(int[] hashes, int startIndex, int endIndex) {
     int sum = 0;
-    for (int index = 0; index < count; index++) {
+    for (int index = startIndex; index < endIndex; index++) {
       sum += (int) slots.touchSlot(hashes[index]);
     }
     prefetchSink += sum;
@@ -266,7 +268,7 @@ final class PointRowTable {
           hashes[count++] = slab.hashKey(row, hasher);
         }
       }
-      prefetchSlots(hashes, count);
+      prefetchSlots(hashes, 0, count);
       for (int index = 0; index < count; index++) {
         sweepRow(allocation, rows[index], hashes[index], evictsRows);
       }
@@ -345,8 +347,16 @@ final class PointRowTable {
   }
 
   private long findSlot(int hash, byte[] key) {
+    return findSlot(hash, key, 0, key.length);
+  }
+
+  private long findSlot(int hash, byte[] key, int keyOffset, int keyEndOffset) {
     return slots.find(
         hash,
-        address -> arena.getAllocation(address).slab.hasKey(RowArena.getRowOffset(address), key));
+        address ->
+            arena
+                .getAllocation(address)
+                .slab
+                .hasKey(RowArena.getRowOffset(address), key, keyOffset, keyEndOffset));
   }
 }

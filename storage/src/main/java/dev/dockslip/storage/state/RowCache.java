@@ -1,6 +1,5 @@
 package dev.dockslip.storage.state;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -110,35 +109,36 @@ public final class RowCache implements RowReader {
   }
 
   /**
-   * Returns a point row's value without copying it, or an empty buffer if there is no row. The
-   * caller must not change the buffer's array, which is valid until the next use of this cache.
+   * Returns a point row's value without copying it, or an empty one if there is no row. The caller
+   * must not change it.
    */
-  public ByteBuffer viewPointRow(byte[] key) {
+  public ValueView viewPointRow(byte[] key) {
     PointRow row = pointRows.findRow(hasher.hashKey(key), key);
     if (row == null || row.isTombstone()) {
-      return ByteBuffer.wrap(Objects.requireNonNullElse(get(key), new byte[0]));
+      byte[] value = Objects.requireNonNullElse(get(key), new byte[0]);
+      return new ValueView(value, 0, value.length);
     }
     copiedBytes += row.valueLength();
-    return ByteBuffer.wrap(row.buffer(), row.getValueOffset(), row.valueLength());
+    return new ValueView(row.buffer(), row.getValueOffset(), row.valueLength());
   }
 
   /**
-   * Like {@link #viewPointRow}, but the caller may change the value's bytes, and the row counts as
-   * changed.
+   * Lets the caller change a point row's value in place, and counts the row as changed. Returns
+   * null, and changes nothing, if the row is not in memory or would have to move.
+   *
+   * @param addedBytes the number of undefined bytes to insert at the value's start, or, if it is
+   *     negative, of bytes to remove there
    */
-  public ByteBuffer editPointRow(byte[] key) {
-    int hash = hasher.hashKey(key);
-    PointRow row = pointRows.findWritableRow(hash, key);
-    if (row == null) {
-      byte[] value = getPointRow(key);
-      if (value == null) {
-        return ByteBuffer.allocate(0);
-      }
-      put(key, value);
-      row = Objects.requireNonNull(pointRows.findWritableRow(hash, key));
-    }
-    copiedBytes += row.valueLength();
-    return ByteBuffer.wrap(row.buffer(), row.getValueOffset(), row.valueLength());
+  public @Nullable ValueView editPointRow(PointKeyBatch keys, int index, int addedBytes) {
+    ValueView value =
+        pointRows.editValue(
+            keys.getHashes(hasher)[index],
+            keys.source,
+            keys.getStartOffset(index),
+            keys.getEndOffset(index),
+            addedBytes);
+    copiedBytes += value == null ? 0 : value.length();
+    return value;
   }
 
   @Override
@@ -157,7 +157,27 @@ public final class RowCache implements RowReader {
     for (int index = 0; index < count; index++) {
       prefetchHashes[index] = hasher.hashKey(keyGetter.apply(items.get(index)));
     }
-    pointRows.prefetchRows(prefetchHashes, count);
+    pointRows.prefetchRows(prefetchHashes, 0, count);
+  }
+
+  /** Like {@link #prefetchRows(List, Function)}, for {@code keys} from {@code startIndex} on. */
+  public void prefetchRows(PointKeyBatch keys, int startIndex) {
+    int endIndex = Math.min(keys.getSize(), startIndex + PREFETCH_BATCH_SIZE);
+    pointRows.prefetchRows(keys.getHashes(hasher), startIndex, endIndex);
+  }
+
+  /** Adds those of {@code keys} to {@code missingKeys} that {@link #createLoad} would read. */
+  public void collectMissingKeys(PointKeyBatch keys, List<byte[]> missingKeys) {
+    int[] hashes = keys.getHashes(hasher);
+    for (int index = 0; index < hashes.length; index++) {
+      if (index % PREFETCH_BATCH_SIZE == 0) {
+        pointRows.prefetchSlots(
+            hashes, index, Math.min(hashes.length, index + PREFETCH_BATCH_SIZE));
+      }
+      if (!pointRows.containsHash(hashes[index])) {
+        missingKeys.add(keys.copyKey(index));
+      }
+    }
   }
 
   /** Returns the reads of those point rows with {@code keys} that are not in memory, if any. */
@@ -174,7 +194,7 @@ public final class RowCache implements RowReader {
       for (int index = 0; index < count; index++) {
         prefetchHashes[index] = hasher.hashKey(keys.get(start + index));
       }
-      pointRows.prefetchSlots(prefetchHashes, count);
+      pointRows.prefetchSlots(prefetchHashes, 0, count);
       for (int index = 0; index < count; index++) {
         int hash = prefetchHashes[index];
         if (!pointRows.containsHash(hash) && missingHashes.add(hash)) {

@@ -109,8 +109,9 @@ final class RowSlab {
     return (int) INT.get(bytes, row + KEY_LENGTH_OFFSET);
   }
 
-  boolean hasKey(int row, byte[] key) {
-    return Arrays.equals(bytes, row + HEADER_BYTES, getValueOffset(row), key, 0, key.length);
+  boolean hasKey(int row, byte[] key, int keyOffset, int keyEndOffset) {
+    return Arrays.equals(
+        bytes, row + HEADER_BYTES, getValueOffset(row), key, keyOffset, keyEndOffset);
   }
 
   int hashKey(int row, KeyHasher hasher) {
@@ -131,6 +132,19 @@ final class RowSlab {
       System.arraycopy(source, offset, bytes, getValueOffset(row), length);
     }
     INT.set(bytes, row + VALUE_LENGTH_OFFSET, length);
+  }
+
+  /** Inserts undefined bytes at the value's start, within its capacity, or removes some there. */
+  ValueView resizeValueStart(int row, int addedBytes) {
+    int offset = getValueOffset(row);
+    int length = getValueLength(row);
+    if (addedBytes != 0) {
+      int removedBytes = Math.max(0, -addedBytes);
+      int keptOffset = offset + removedBytes;
+      System.arraycopy(bytes, keptOffset, bytes, keptOffset + addedBytes, length - removedBytes);
+      INT.set(bytes, row + VALUE_LENGTH_OFFSET, length + addedBytes);
+    }
+    return new ValueView(bytes, offset, length + addedBytes);
   }
 
   PointRow getRow(int row, int hash) {
