@@ -39,6 +39,8 @@ final class ClientLoop {
   private final EventLoop eventLoop;
   private final RandomGenerator random;
   private final SendPacer sendPacer;
+  private final ClosedLoopDetector closedLoopDetector = new ClosedLoopDetector();
+  private final Set<Runnable> flushActions = new LinkedHashSet<>();
   private final Set<Activity> activities = new LinkedHashSet<>();
   private final AtomicInteger operationCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
@@ -85,6 +87,27 @@ final class ClientLoop {
 
   void schedule(long delayNanos, Runnable task) {
     eventLoop.schedule(delayNanos, task);
+  }
+
+  /** Thread-safe. */
+  ClosedLoopDetector getClosedLoopDetector() {
+    return closedLoopDetector;
+  }
+
+  /** Has {@link #flushWrites} run {@code action}, until it is removed. */
+  void addFlushAction(Runnable action) {
+    flushActions.add(action);
+  }
+
+  void removeFlushAction(Runnable action) {
+    flushActions.remove(action);
+  }
+
+  /** Sends the requests that wait in any {@link WriteCoalescer}. */
+  void flushWrites() {
+    if (!flushActions.isEmpty()) {
+      List.copyOf(flushActions).forEach(Runnable::run);
+    }
   }
 
   void addActivity(Activity activity) {

@@ -123,7 +123,9 @@ final class ClientRegistration {
     PartitionState state = requireNonNull(statesByPartition.get(report.partition()));
     if (!isRemoving) {
       state.route.send(
-          report, response -> state.needsRequest |= response instanceof Response.Failure);
+          report,
+          /* mayWait= */ true,
+          response -> state.needsRequest |= response instanceof Response.Failure);
     }
   }
 

@@ -104,7 +104,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     if (connection == null) {
       silentTicks = 0;
       connection = network.connect(address, this);
-      writes = new WriteCoalescer(loop, connection);
+      writes = new WriteCoalescer(loop, connection, request -> send(request, this::handleSchedule));
       requestMetadata();
     }
   }
@@ -140,24 +140,35 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   }
 
   void send(Request request, Consumer<Response> callback) {
+    send(request, /* mayWait= */ false, callback);
+  }
+
+  /** If {@code mayWait}, sends {@code request} with the next write of the node's schedule. */
+  void send(Request request, boolean mayWait, Consumer<Response> callback) {
     pendingRequests.put(++lastRequestId, new PendingRequest(request, callback));
     byte[] frame = FrameCodec.encode(new Frame(lastRequestId, request));
-    if (request instanceof Request.Produce) {
-      getWrites().sendBatch(frame);
+    if (mayWait) {
+      getWrites().sendOnSchedule(frame);
     } else {
       getWrites().sendNow(frame);
     }
   }
 
+  /** Takes in a format that the node of the current connection supports. */
+  void recordFormatVersion(int formatVersion) {
+    if (formatVersion >= Request.GetWriteSchedule.MIN_FORMAT_VERSION) {
+      getWrites().enableSchedule();
+    }
+  }
+
   /** Forgets the unanswered requests to {@code partition}, so that late answers are ignored. */
   void abandonRequests(int partition) {
-    for (var requests = pendingRequests.values().iterator(); requests.hasNext(); ) {
-      if (requests.next().request() instanceof Request.ToPartition request
-          && request.partition() == partition) {
-        requests.remove();
-        endRequest(request);
-      }
-    }
+    pendingRequests
+        .values()
+        .removeIf(
+            pending ->
+                pending.request() instanceof Request.ToPartition request
+                    && request.partition() == partition);
   }
 
   /** Asks for metadata, unless there is no connection or such a request is unanswered. */
@@ -211,7 +222,6 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     } else if (frame.requestId() != Frame.NOTIFICATION_ID) {
       PendingRequest pending = pendingRequests.remove(frame.requestId());
       if (pending != null) {
-        endRequest(pending.request());
         pending.callback().accept(response);
       }
     } else if (response instanceof Response.Failure failure) {
@@ -263,9 +273,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     return requireNonNull(writes, "link has no connection");
   }
 
-  private void endRequest(Request request) {
-    if (request instanceof Request.Produce) {
-      getWrites().onBatchEnded();
+  private void handleSchedule(Response response) {
+    if (response instanceof Response.WriteSchedule schedule) {
+      getWrites().setSchedule(schedule);
     }
   }
 
@@ -295,6 +305,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     boolean handshake = !ready;
     ready = true;
     reconnectBackoff.reset();
+    recordFormatVersion(metadata.placement().formatVersion());
     if (handshake) {
       sendPing();
     }

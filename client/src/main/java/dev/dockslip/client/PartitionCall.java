@@ -34,6 +34,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   private boolean inFlight;
   private boolean finished;
   private boolean retriesOverload = true;
+  private boolean mayWait;
   private Runnable onAcceptance = () -> {};
   private int unansweredAttemptCount;
   private @Nullable String overloadMessage;
@@ -66,6 +67,11 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
   /** Makes a refusal for overload end the call. */
   void disableOverloadRetries() {
     retriesOverload = false;
+  }
+
+  /** Sets whether attempts wait for the next write of the node's schedule. */
+  void setMayWait(boolean newMayWait) {
+    mayWait = newMayWait;
   }
 
   /** Has {@code listener} run when an attempt of a single event is accepted before its answer. */
@@ -133,7 +139,7 @@ final class PartitionCall<R extends Response> implements Route.Observer, ClientL
     if (!finished && !inFlight && route.isConnected()) {
       inFlight = true;
       unansweredAttemptCount++;
-      route.send(request, this::handleResponse);
+      route.send(request, mayWait, this::handleResponse);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.protocol.transport.FrameBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ final class PartitionReader {
   private long acknowledgedPosition;
   private long acknowledgeTimeNanos;
   private boolean taskRunning;
+
+  /** Whether the latest fetch has returned all committed emits. If not, the next must not wait. */
+  private boolean isCaughtUp;
 
   /** A rebalance outlasts an outage, during which the next owner could not claim either. */
   private Duration releaseTimeout = PartitionCall.NO_TIMEOUT;
@@ -191,7 +195,10 @@ final class PartitionReader {
               missingBytes,
               FETCH_WAIT_MILLIS),
           Response.Emits.class,
-          this::handleEmits);
+          response -> {
+            isCaughtUp = response.block().length < Math.min(missingBytes, FrameBuffer.FULL_BYTES);
+            handleEmits(response);
+          });
     }
   }
 
@@ -338,6 +345,7 @@ final class PartitionReader {
           onSuccess.accept(response);
         };
     readCall = new PartitionCall<>(router, request, responseType, callback, this::handleRefusal);
+    readCall.setMayWait(state == State.READING && isCaughtUp);
     readCall.start(PartitionCall.NO_TIMEOUT);
   }
 
@@ -352,6 +360,7 @@ final class PartitionReader {
         };
     acknowledgeCall =
         new PartitionCall<>(router, request, Response.Done.class, callback, onFailure);
+    acknowledgeCall.setMayWait(state == State.READING);
     acknowledgeCall.start(timeout);
   }
 

@@ -171,7 +171,7 @@ final class PartitionSender implements Route.Observer {
         && route.isConnected()) {
       Request.Produce request =
           session.createPositionUpdate(route.getPartition(), /* previousPosition= */ 0);
-      route.send(request, response -> recordStoredPosition(request, response));
+      route.send(request, /* mayWait= */ true, response -> recordStoredPosition(request, response));
     }
   }
 
@@ -426,6 +426,7 @@ final class PartitionSender implements Route.Observer {
     int unansweredCount = ledger.countUnansweredInputs();
     route.send(
         request,
+        /* mayWait= */ true,
         response -> {
           if (response instanceof Response.Produced produced
               && !batch.isQuery()
@@ -435,6 +436,9 @@ final class PartitionSender implements Route.Observer {
           }
           handleResponse(batch, request, previousAccepted, response);
         });
+    if (loop.getClosedLoopDetector().pollClosedLoop(sendTimeNanos) || session.isFlushing()) {
+      loop.flushWrites();
+    }
   }
 
   private void handleResponse(

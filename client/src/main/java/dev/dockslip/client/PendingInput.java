@@ -20,7 +20,16 @@ final class PendingInput {
   /** A final outcome for this position that preceded the answer to the input's batch. */
   private @Nullable Outcome earlyOutcome;
 
-  PendingInput(Input input, long queueTimeNanos, CompletableFuture<Outcome> future) {
+  /** Null once it has counted the outcome. */
+  private @Nullable ClosedLoopDetector detector;
+
+  PendingInput(
+      Input input,
+      long queueTimeNanos,
+      CompletableFuture<Outcome> future,
+      ClosedLoopDetector detector) {
+    detector.countSubmission();
+    this.detector = detector;
     this.queueTimeNanos = queueTimeNanos;
     this.input = input;
     this.future = future;
@@ -81,6 +90,10 @@ final class PendingInput {
 
   /** Reports {@code outcome}, unless one has been reported. */
   void complete(Outcome outcome) {
+    if (detector != null) {
+      detector.countCompletion();
+      detector = null;
+    }
     future.complete(outcome);
   }
 }

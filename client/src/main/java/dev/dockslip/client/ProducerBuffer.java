@@ -150,7 +150,7 @@ final class ProducerBuffer {
               submission.payload(),
               submission.traceContext(),
               lastSubmitNanos);
-      queue.inputs.add(new PendingInput(input, nowNanos, future));
+      queue.inputs.add(new PendingInput(input, nowNanos, future, loop.getClosedLoopDetector()));
       if (lastPosition <= inheritedPosition && lastPosition > queue.usedPosition) {
         startsCheck = uncheckedInputs.isEmpty();
         uncheckedInputs.add(queue.inputs.getLast());

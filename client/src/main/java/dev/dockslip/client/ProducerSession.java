@@ -166,6 +166,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
       result.completeExceptionally(failure);
     } else {
       flushes.add(new Flush(position, unflushedRefusals.takeUpTo(position), result));
+      router.getLoop().flushWrites();
       updateSettledPosition();
     }
   }
@@ -220,6 +221,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   void setSourceTime(long timeMillis) {
     router.getInputReporter().recordSource();
     sourceTimes.setTime(buffer.getLastPosition(), timeMillis);
+  }
+
+  boolean isFlushing() {
+    return !flushes.isEmpty();
   }
 
   boolean isIdle() {

@@ -117,9 +117,15 @@ final class Route {
 
   /** Sends on a connected route. A reset follows a {@code NOT_LEADER} answer. */
   void send(Request.ToPartition request, Consumer<Response> callback) {
+    send(request, /* mayWait= */ false, callback);
+  }
+
+  /** See {@link NodeLink#send(Request, boolean, Consumer)}. */
+  void send(Request.ToPartition request, boolean mayWait, Consumer<Response> callback) {
     requireNonNull(leaderLink, "route is not connected")
         .send(
             request,
+            mayWait,
             response -> {
               callback.accept(response);
               if (response instanceof Response.Failure failure

@@ -377,6 +377,7 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     placement = newPlacement.mergeSplitsOf(placement);
     placementReports.clearReports();
     updateLinks();
+    getReadyLinks().forEach(link -> link.recordFormatVersion(placement.formatVersion()));
     Set<Route> changedRoutes = new LinkedHashSet<>();
     for (Route child : updateRoutes()) {
       Route parent =

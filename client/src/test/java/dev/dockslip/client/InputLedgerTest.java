@@ -43,6 +43,7 @@ class InputLedgerTest {
     return new PendingInput(
         new Input(position, "item", "key", new byte[0], null),
         /* queueTimeNanos= */ 0,
-        new CompletableFuture<>());
+        new CompletableFuture<>(),
+        new ClosedLoopDetector());
   }
 }

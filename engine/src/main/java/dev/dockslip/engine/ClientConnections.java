@@ -36,6 +36,7 @@ final class ClientConnections implements ConnectionListener {
   private final Previews previews;
   private final EventLoop eventLoop;
   private final CallScheduler callScheduler;
+  private final WriteScheduler writeScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
 
   ClientConnections(
@@ -47,7 +48,9 @@ final class ClientConnections implements ConnectionListener {
       RecoveryCoordinator recovery,
       CallScheduler callScheduler,
       Previews previews,
-      EventLoop eventLoop) {
+      EventLoop eventLoop,
+      int coreCount) {
+    writeScheduler = new WriteScheduler(eventLoop, coreCount);
     this.callScheduler = callScheduler;
     this.nodeId = nodeId;
     this.application = application;
@@ -74,7 +77,8 @@ final class ClientConnections implements ConnectionListener {
           "node " + certifiedId + " was removed from the cluster");
       return;
     }
-    ClientSession session = sessions.computeIfAbsent(connection, ClientSession::new);
+    ClientSession session =
+        sessions.computeIfAbsent(connection, opened -> new ClientSession(opened, writeScheduler));
     if (!session.isOpen()) {
       return;
     }
@@ -85,6 +89,7 @@ final class ClientConnections implements ConnectionListener {
             "expected a request, found " + frame.message().getClass().getSimpleName());
       }
       Caller caller = new Caller(session, frame.requestId());
+      session.getResponses().recordRequest(request);
       if (request instanceof Request.ReportInputs report) {
         session.recordReport(report, eventLoop.getNanoTime());
       }
@@ -100,6 +105,10 @@ final class ClientConnections implements ConnectionListener {
         case Request.Ping ping -> {
           session.getClientClock().addSample(ping.clientNanos(), eventLoop.getNanoTime());
           caller.respond(new Response.Done());
+        }
+        case Request.GetWriteSchedule poll -> {
+          session.getClientClock().addSample(poll.clientNanos(), eventLoop.getNanoTime());
+          caller.respond(writeScheduler.getSchedule(poll.clientNanos()));
         }
         case Request.GetNodeStatus _ -> caller.respond(controlPlane.getStatus());
         case Request.ChangeMemberState command ->
@@ -128,6 +137,7 @@ final class ClientConnections implements ConnectionListener {
     } catch (MalformedDataException exception) {
       LOGGER.warn(
           "Closing a client connection after a malformed frame: {}", exception.getMessage());
+      session.getResponses().flushFrames();
       connection.send(FrameCodec.encodeRefusal(bytes, exception));
       session.markClosed();
       connection.close();
@@ -172,6 +182,7 @@ final class ClientConnections implements ConnectionListener {
   }
 
   void close() {
+    sessions.values().forEach(session -> session.getResponses().flushFrames());
     List.copyOf(sessions.keySet()).forEach(Connection::close);
   }
 

@@ -14,14 +14,24 @@ final class ClientSession implements Session {
   private final Connection connection;
   private final ClientClock clientClock = new ClientClock();
   private final SharedReports sharedReports = new SharedReports();
+  private final ResponseCoalescer responses;
   private volatile boolean isOpen = true;
 
-  ClientSession(Connection connection) {
+  ClientSession(Connection connection, WriteScheduler writeScheduler) {
     this.connection = connection;
+    responses = new ResponseCoalescer(writeScheduler, this::writeFrame);
   }
 
   @Override
   public void sendFrame(byte[] frame) {
+    responses.sendFrame(frame);
+  }
+
+  ResponseCoalescer getResponses() {
+    return responses;
+  }
+
+  private void writeFrame(byte[] frame) {
     connection.send(connection.ensureCapacity(frame.length) ? frame : refuseIfRead(frame));
   }
 
@@ -36,6 +46,7 @@ final class ClientSession implements Session {
   /** Sends {@code frame} unless the client is behind. */
   void offerFrame(byte[] frame) {
     if (connection.isWritable()) {
+      responses.flushFrames();
       connection.send(frame);
     }
   }

@@ -175,7 +175,8 @@ public final class Node {
             recovery,
             callScheduler,
             previews,
-            environment.eventLoop());
+            environment.eventLoop(),
+            environment.workerScheduler().getThreadCount());
     peers =
         new PeerMessages(
             replication,

@@ -153,6 +153,7 @@ public final class TimerIndex {
   public long getLagMillis() {
     // Until it has read a page, the cursor knows only a lower bound from before the outage.
     overdueCursor.hasHintUpTo(Long.MAX_VALUE);
+    currentCursor.refineFirstTime();
     return Math.max(
         0, journal.getHeader().time - Math.min(getFirstHintTime(), blockedTimers.getFirstTime()));
   }
@@ -322,6 +323,20 @@ public final class TimerIndex {
 
     public long getFirstTime() {
       return !pages.isEmpty() ? getHint().time() : nextTime <= lastTime ? nextTime : Long.MAX_VALUE;
+    }
+
+    /** Raises the lower bound of a cursor that has no page to the time of its next hint. */
+    private void refineFirstTime() {
+      if (pages.isEmpty() && nextTime < journal.getHeader().time) {
+        nextTime = Long.MAX_VALUE;
+        journal.scan(
+            Table.TIMER_HINT.getPrefix(),
+            nextKey,
+            (key, _) -> {
+              nextTime = Table.readFields(key).readLong();
+              return false;
+            });
+      }
     }
 
     /** Returns the next page's hints, which may be none. */

@@ -23,6 +23,17 @@ public sealed interface Request extends Message {
    */
   record Ping(long clientNanos) implements Request {}
 
+  /**
+   * Answered by {@link Response.WriteSchedule}, in a cluster of format 5.
+   *
+   * @param clientNanos as in {@link Ping}
+   * @param endsScheduledWrite whether the preceding requests have waited for the schedule. The node
+   *     may then delay their answers too, until any other request arrives
+   */
+  record GetWriteSchedule(long clientNanos, boolean endsScheduledWrite) implements Request {
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
   /** Answered by {@link Response.Metadata}. */
   record GetMetadata() implements Request {}
 

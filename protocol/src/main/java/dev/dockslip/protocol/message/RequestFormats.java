@@ -15,6 +15,14 @@ final class RequestFormats {
               (request, writer) -> writer.writeLong(request.clientNanos()),
               reader -> new Request.Ping(reader.readLong())),
           new MessageFormat<>(
+              52,
+              Request.GetWriteSchedule.class,
+              (request, writer) ->
+                  writer
+                      .writeLong(request.clientNanos())
+                      .writeBoolean(request.endsScheduledWrite()),
+              reader -> new Request.GetWriteSchedule(reader.readLong(), reader.readBoolean())),
+          new MessageFormat<>(
               2,
               Request.GetMetadata.class,
               (request, writer) -> {},

@@ -114,6 +114,14 @@ public sealed interface Response extends Message {
       implements Response {}
 
   /**
+   * When the node would like to receive the requests for which no caller is blocked.
+   *
+   * @param intervalNanos the time between two writes, or 0 if the client should not wait
+   * @param writeNanos the time of one of those writes, on the client's clock
+   */
+  record WriteSchedule(long intervalNanos, long writeNanos) implements Response {}
+
+  /**
    * A notification of the final outcome of inputs that were accepted earlier. It goes to the
    * connection of the producer's latest batch, and may arrive before the answer to that batch.
    */

@@ -13,6 +13,12 @@ final class ResponseFormats {
           new MessageFormat<>(
               128, Response.Done.class, (response, writer) -> {}, reader -> new Response.Done()),
           new MessageFormat<>(
+              153,
+              Response.WriteSchedule.class,
+              (response, writer) ->
+                  writer.writeVarint(response.intervalNanos()).writeLong(response.writeNanos()),
+              reader -> new Response.WriteSchedule(reader.readVarint(), reader.readLong())),
+          new MessageFormat<>(
               190,
               Response.ShortageReport.class,
               (response, writer) -> writer.writeEnum(response.shortage()),

@@ -30,6 +30,7 @@ final class ClientAuthorizer implements ConnectionListener {
   static final Map<Class<? extends Request>, Role> REQUIRED_ROLES =
       Map.ofEntries(
           entry(Request.Ping.class, Role.PUBLIC),
+          entry(Request.GetWriteSchedule.class, Role.PUBLIC),
           entry(Request.GetMetadata.class, Role.PUBLIC),
           entry(Request.OpenProducer.class, Role.PRODUCE),
           entry(Request.OpenNamedProducer.class, Role.PRODUCE),
