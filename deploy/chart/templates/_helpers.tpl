@@ -3,6 +3,11 @@
 {{ .host | splitList "." | first }}
 {{- end }}
 
+{{/* Takes a node.properties, and omits its comments and the settings that reload without a restart. */}}
+{{- define "dockslip.startupSettings" -}}
+{{ regexReplaceAll `(?m)^\s*(security\.|#).*\n?` . "" }}
+{{- end }}
+
 {{/* The nodes that are not in removedNodes, as a JSON array. */}}
 {{- define "dockslip.members" -}}
 {{- $members := list }}

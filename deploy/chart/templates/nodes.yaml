@@ -1,12 +1,26 @@
 {{- range include "dockslip.members" . | fromJsonArray }}
 {{- $name := include "dockslip.nodeName" . }}
 {{- $labels := set (include "dockslip.nodeLabels" $ | fromYaml) "dockslip.dev/node" $name }}
+{{- $properties := index .files "node.properties" | b64dec }}
+{{- $settings := include "dockslip.startupSettings" $properties }}
+{{- $files := deepCopy .files }}
+{{- /* A pod outside updateZone restarts with its old image, so it must keep its old settings. */}}
+{{- if and (ne .zone $.Values.updateZone) (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name) }}
+{{- with lookup "v1" "Secret" $.Release.Namespace $name }}
+{{- $currentSettings := include "dockslip.startupSettings" (index .data "node.properties" | b64dec) }}
+{{- if ne $currentSettings $settings }}
+{{- $securityLines := regexFindAll `(?m)^[ \t]*security\..*` $properties -1 }}
+{{- $lines := append (prepend $securityLines (trim $currentSettings)) "" }}
+{{- $_ := set $files "node.properties" (join "\n" $lines | b64enc) }}
+{{- end }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: v1
 kind: Secret
 metadata:
   name: {{ quote $name }}
-data: {{ toJson .files }}
+data: {{ toJson $files }}
 ---
 apiVersion: v1
 kind: Service
@@ -44,8 +58,6 @@ spec:
   template:
     metadata:
       labels: {{ toJson $labels }}
-      {{- /* The security settings reload without a restart. */}}
-      {{- $settings := regexReplaceAll `(?m)^\s*(security\.|#).*\n?` (index .files "node.properties" | b64dec) "" }}
       annotations: {{ set (deepCopy $.Values.podAnnotations) "dockslip.dev/settings-checksum" (sha256sum $settings) | toJson }}
     spec:
       {{- $args := list "server" "--config" "/etc/dockslip/node.properties" }}
