@@ -27,7 +27,7 @@ The options were reasoned, and only the last was built.
   positions without a checksum, and never a conflict.
 - The other event may hash to another partition than the first did. So a partition treats every settled position
   as used, and a position without an entry in a kept range as a conflict. Above the settled position, a
-  partition that has not reached the position applies the event: then nothing is dropped.
+  partition that has not reached the position would apply the event, so [the client asks the others](positions-across-partitions.md).
 - A conflict does not fail the producer. An event that holds the current time differs at each resend, and its
   producer could never pass the inputs between its resume position and its highest one.
 - `POSITION_USED` does not fail a flush, because a correct resend of a long source has that status too.

@@ -30,8 +30,9 @@ storage:
   size: 100Gi
   className: ""
 
-# Must exceed the longest service timeout plus 3 s.
-terminationGracePeriodSeconds: 30
+# Must exceed the longest service timeout plus 3 s, and the replication of the last responses: 64 MiB
+# take 9 minutes at 1 Mbit/s. A node exits by itself once they have committed, or make no progress.
+terminationGracePeriodSeconds: 600
 
 # Of every container, such as DOCKSLIP_JAVA_OPTIONS or DOCKSLIP_SETTING_*.
 env: []

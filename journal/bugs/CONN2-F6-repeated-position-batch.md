@@ -1,4 +1,4 @@
-# CONN2-F6: the retry of a large HTTP batch with positions gets 503 without end (open)
+# CONN2-F6: the retry of a large HTTP batch with positions gets 503 without end
 
 **Found by** a model tester of the clients.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `BatchRequest.checkUsedPositions` resends every duplicate under one timeout of 10 s from submission, and keeps no progress. `CreditIssuer.finishRequest` charges the time of duplicates but counts only new inputs, so `SendWindow` stays near its initial 64 inputs.
 
-**Fix.** None was attempted. The credit could count compared inputs, and the timeout could count from the last progress, which [CONN2-F8](CONN2-F8-slow-submit.md) needs too.
+**Fix.** `PartitionSender` sends the repeats of earlier instances' positions in batches of up to 1,024, outside the send window, and ignores their credit. New inputs still start from the window that they had.
 
-**Test.** `LargeBatchTest.creditDividesTheTimeOfARepeatedBatchAmongItsInputs` is expected to fail. It checks the credit, because a producer's repeat of 100,000 inputs did not time out in the simulator, where a comparison takes no virtual time.
+**Rejected by reasoning.** Counting repeats in the credit would open a window for inputs that cost microseconds, which the new inputs after them would then fill with seconds of work. A timeout from the last progress would break the documented answer after 10 s.
+
+**Cost.** A resending producer can queue 4,096 comparisons on a partition, whatever its share. Java clients of earlier releases keep the slow resend.
+
+**Test.** `RepeatedInputTest.creditLimitsOnlyTheNewInputs` counts the round trips of 100,000 repeats. It replaces `LargeBatchTest.creditDividesTheTimeOfARepeatedBatchAmongItsInputs`, which asserted the rejected fix.

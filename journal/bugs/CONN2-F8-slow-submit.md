@@ -1,4 +1,4 @@
-# CONN2-F8: `dockslip submit` times out on a healthy cluster (open)
+# CONN2-F8: `dockslip submit` times out on a healthy cluster
 
 **Found by** a model tester of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The command's buffer of 8 MiB holds over 10 s of work, and `PartitionSender.checkDeadlines` counts from an input's submission.
 
-**Fix.** None was attempted. The timeout could count from the partition's last progress, which [CONN2-F6](CONN2-F6-repeated-position-batch.md) needs too.
+**Fix.** `ProducerSettings.withTimeoutRestartOnProgress()` counts the timeout of unaccepted inputs from their partition's last accepted batch, and the command uses it. Other producers keep the documented timeout from submission. A smaller buffer would only move the handler time at which the command fails. The error of a real outage still shows the encoded position.
 
-**Test.** `LargeBatchTest.batchDoesNotTimeOutWhileItsPartitionAdvances` is expected to fail. It uses a producer with the command's buffer and timeout.
+**Tests.** `LargeBatchTest.batchDoesNotTimeOutWhileItsPartitionAdvances`, whose producer has the command's settings, and `timeoutThatRestartsOnProgressEndsInAnOutage`.

@@ -34,6 +34,9 @@ final class RecordingServices implements ServiceTransport {
 
   Duration latency = Duration.ofMillis(5);
 
+  /** Added to {@link #latency} once per earlier attempt, which spreads the answers of a burst. */
+  Duration latencyIncrement = Duration.ZERO;
+
   /** How long a request waits in the transport before it is sent. */
   Duration queueingDelay = Duration.ZERO;
 
@@ -90,7 +93,9 @@ final class RecordingServices implements ServiceTransport {
     attempts.add(attempt);
     AttemptResult result = responder.apply(attempt);
     if (result != null) {
-      simulator.schedule(latency.toNanos(), () -> deliverResult(callback, result));
+      simulator.schedule(
+          latency.toNanos() + attempt.index() * latencyIncrement.toNanos(),
+          () -> deliverResult(callback, result));
     }
   }
 

@@ -166,6 +166,8 @@ class ShutdownDeadlineTest extends SimulatedScenario {
 
   @Test
   void shutdownSendsEachResponseOnce() {
+    // Each result's run can then start before the next result arrives.
+    services.latencyIncrement = Duration.ofMillis(2);
     startCallsOnSlowLinks();
     double bytesPerSecond = 1e6;
     cluster.getNetwork().limitBandwidth(bytesPerSecond);
@@ -177,6 +179,22 @@ class ShutdownDeadlineTest extends SimulatedScenario {
     double transferSeconds =
         createSlowLinkKeys().size() * SLOW_LINK_RESPONSE_BYTES / bytesPerSecond;
     assertThat(duration.toMillis() / 1e3).isBetween(transferSeconds, 1.25 * transferSeconds);
+  }
+
+  /** No fix exists: the responses have more entropy than the links carry before the kill. */
+  @Test
+  @ExpectedFailure(bugs = "RECORD2-F10", message = "unknown")
+  void answeredCallsSurviveAKillBeforeTheirResponsesHaveCrossedTheLink() {
+    startCallsOnSlowLinks();
+    cluster.getNetwork().limitBandwidth(6e4);
+    SimulatedNode leader = findLeader();
+
+    leader.startHandover();
+    runFor(Duration.ofSeconds(20));
+    leader.kill();
+    cluster.getNetwork().limitBandwidth(Double.POSITIVE_INFINITY);
+
+    assertEmitsOfEach(createSlowLinkKeys(), "answered");
   }
 
   @Test
