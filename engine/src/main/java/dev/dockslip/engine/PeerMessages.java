@@ -10,9 +10,11 @@ import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.recovery.RecoveryCoordinator;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.protocol.message.ArchiveMessage;
 import dev.dockslip.protocol.message.BundleMessage;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Message;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.message.RecoveryMessage;
 import dev.dockslip.protocol.message.Request;
@@ -50,6 +52,9 @@ record PeerMessages(
       replication.queryArchivePositions(positions -> sendProgress(peerId, query, positions));
     } else if (frame.message() instanceof Response.ArchiveProgress progress) {
       archivedIntents.handleProgress(progress, partitions.getPlacement(), eventLoop.getNanoTime());
+    } else if (frame.message() instanceof ArchiveMessage message) {
+      archivedIntents.handleMessage(
+          peerId, message, partitions.getPlacement(), eventLoop.getNanoTime());
     } else if (frame.message() instanceof SplitMessage message) {
       Partition target = partitions.findPartition(message.targetId());
       if (target != null) {
@@ -95,13 +100,14 @@ record PeerMessages(
 
   private void sendProgress(
       int peerId, Response.ArchiveQuery query, List<Response.ArchivePosition> positions) {
-    Response progress =
+    var progress =
         new Response.ArchiveProgress(
             query.instanceId(),
             query.round(),
             replication.getPlacement().timelineId(),
             replication.getPlacement().partitions().size(),
             positions);
-    replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, progress)));
+    Message answer = archivedIntents.addLocation(progress, replication.getPlacement());
+    replication.sendToNode(peerId, FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, answer)));
   }
 }

@@ -1,12 +1,15 @@
 package dev.dockslip.engine.archive;
 
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ArchiveMessage;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
+import dev.dockslip.protocol.message.Message;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each round asks all nodes for the commit index and the archived index of the partitions that
  * they lead. A round is complete once each partition's archived index has reached a commit index
  * from that round or a later one, and the archive then shows no restore, and has this node's
- * receipt for those uploads. Runs on the event loop.
+ * receipt for those uploads. If they are in several archives, each must also know what it lacks.
+ * Runs on the event loop.
  */
 public final class ArchiveBarrier {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveBarrier.class);
@@ -40,6 +44,11 @@ public final class ArchiveBarrier {
     long archivedRound;
     long archivedIndex;
 
+    /** The node whose upload has completed {@link #archivedRound}, and its archive. */
+    int uploaderId;
+
+    int locationId;
+
     void recordUploads(Response.ArchivePosition position) {
       archivedIndex = Math.max(archivedIndex, position.archivedIndex());
     }
@@ -52,6 +61,7 @@ public final class ArchiveBarrier {
   /** Distinguishes the responses to this process from those to an earlier one. */
   private final long instanceId;
 
+  private final ForeignIndexExchange foreignIndexes;
   private final Map<Integer, PartitionProgress> progressByPartition = new HashMap<>();
   private long timelineId;
   private long lastRound;
@@ -71,6 +81,7 @@ public final class ArchiveBarrier {
     this.nodeId = nodeId;
     this.peerSender = peerSender;
     this.instanceId = instanceId;
+    foreignIndexes = new ForeignIndexExchange(archive, peerSender, instanceId);
     nextRoundNanos = nowNanos;
     lastProgressNanos = nowNanos;
   }
@@ -95,13 +106,44 @@ public final class ArchiveBarrier {
     } else if (nowNanos - nextRoundNanos >= 0) {
       nextRoundNanos = nowNanos + ROUND_INTERVAL_NANOS;
       startRound(placement);
+      if (foreignIndexes.isWaiting()) {
+        foreignIndexes.sendRequests(listUploads());
+      }
       checkArchive(placement, nowNanos);
       warnIfStalled(placement, nowNanos);
     }
   }
 
+  /** Returns this node's {@code progress} in the form that {@code placement} allows. */
+  public Message addLocation(Response.ArchiveProgress progress, Placement placement) {
+    return placement.formatVersion() < ArchiveMessage.FORMAT_VERSION
+        ? progress
+        : new ArchiveMessage.LocatedProgress(archive.getLocationId(), progress);
+  }
+
+  public void handleMessage(
+      int peerId, ArchiveMessage message, Placement placement, long nowNanos) {
+    switch (message) {
+      case ArchiveMessage.LocatedProgress(int locationId, Response.ArchiveProgress progress) ->
+          recordProgress(peerId, locationId, progress, placement, nowNanos);
+      case ArchiveMessage.StoreForeignIndexes request ->
+          foreignIndexes.handleRequest(peerId, request);
+      case ArchiveMessage.ForeignIndexesStored stored -> foreignIndexes.handleConfirmation(stored);
+    }
+  }
+
+  /** An answer of format 4 names no archive, so it counts as one of this node's. */
   public void handleProgress(
       Response.ArchiveProgress response, Placement placement, long nowNanos) {
+    recordProgress(nodeId, archive.getLocationId(), response, placement, nowNanos);
+  }
+
+  private void recordProgress(
+      int uploaderId,
+      int locationId,
+      Response.ArchiveProgress response,
+      Placement placement,
+      long nowNanos) {
     // A parent's cutover is in a cut only together with the batches that its child has imported.
     if (response.instanceId() != instanceId
         || response.timelineId() != timelineId
@@ -120,6 +162,8 @@ public final class ArchiveBarrier {
           && progress.targets.element().commitIndex() <= position.archivedIndex()) {
         progress.archivedRound =
             Math.max(progress.archivedRound, progress.targets.remove().round());
+        progress.uploaderId = uploaderId;
+        progress.locationId = locationId;
       }
     }
     if (findArchivedRound(placement) > previousRound) {
@@ -152,6 +196,9 @@ public final class ArchiveBarrier {
             .thenCombine(
                 archive.writeReceipt(timelineId, nodeId, archivedIndexes),
                 (hasSuccessor, _) -> hasSuccessor)
+            .thenCombine(
+                foreignIndexes.storeIndexes(timelineId, listUploads()),
+                (hasSuccessor, _) -> hasSuccessor)
             .whenComplete(
                 (hasSuccessor, failure) -> {
                   isCheckingArchive = false;
@@ -161,6 +208,18 @@ public final class ArchiveBarrier {
                     lastProgressNanos = nowNanos;
                   }
                 });
+  }
+
+  private List<ForeignIndexExchange.Upload> listUploads() {
+    return progressByPartition.entrySet().stream()
+        .filter(entry -> entry.getValue().archivedRound > 0)
+        .map(
+            entry -> {
+              PartitionProgress progress = entry.getValue();
+              return new ForeignIndexExchange.Upload(
+                  entry.getKey(), progress.archivedIndex, progress.uploaderId, progress.locationId);
+            })
+        .toList();
   }
 
   private long findArchivedRound(Placement placement) {

@@ -2,6 +2,8 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.engine.archive.ArchiveBarrier;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.ArchiveMessage;
+import dev.dockslip.protocol.message.Message;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +46,18 @@ public final class ArchivedIntentGate {
     if (barrier != null) {
       barrier.handleProgress(response, placement, nowNanos);
     }
+  }
+
+  public void handleMessage(
+      int peerId, ArchiveMessage message, Placement placement, long nowNanos) {
+    if (barrier != null) {
+      barrier.handleMessage(peerId, message, placement, nowNanos);
+    }
+  }
+
+  /** See {@link ArchiveBarrier#addLocation}. */
+  public Message addLocation(Response.ArchiveProgress progress, Placement placement) {
+    return barrier == null ? progress : barrier.addLocation(progress, placement);
   }
 
   public void tick(long nowNanos, Placement placement) {

@@ -45,6 +45,7 @@ public final class FrameCodec {
             WatermarkFormats.ALL,
             RecoveryFormats.ALL,
             SplitFormats.ALL,
+            ArchiveFormats.ALL,
             PermitFormats.ALL)
         .flatMap(List::stream)
         .forEach(FrameCodec::registerFormat);

@@ -2,4 +2,10 @@ package dev.dockslip.protocol.message;
 
 /** What a {@link Frame} carries. */
 public sealed interface Message
-    permits Request, Response, BundleMessage, PermitMessage, RecoveryMessage, SplitMessage {}
+    permits Request,
+        Response,
+        ArchiveMessage,
+        BundleMessage,
+        PermitMessage,
+        RecoveryMessage,
+        SplitMessage {}

@@ -36,20 +36,8 @@ final class ResponseFormats {
           new MessageFormat<>(
               241,
               Response.ArchiveProgress.class,
-              (progress, writer) ->
-                  writer
-                      .writeLong(progress.instanceId())
-                      .writeVarint(progress.round())
-                      .writeVarint(progress.timelineId())
-                      .writeVarint(progress.partitionCount())
-                      .writeList(progress.positions(), ResponseFormats::writeArchivePosition),
-              reader ->
-                  new Response.ArchiveProgress(
-                      reader.readLong(),
-                      reader.readVarint(),
-                      reader.readVarint(),
-                      reader.readVarintAsInt(),
-                      reader.readList(ResponseFormats::readArchivePosition))),
+              ResponseFormats::writeArchiveProgress,
+              ResponseFormats::readArchiveProgress),
           new MessageFormat<>(
               129,
               Response.Failure.class,
@@ -415,6 +403,24 @@ final class ResponseFormats {
         reader.readVarint(),
         reader.readVarint(),
         reader.readString());
+  }
+
+  static void writeArchiveProgress(Response.ArchiveProgress progress, ByteWriter writer) {
+    writer
+        .writeLong(progress.instanceId())
+        .writeVarint(progress.round())
+        .writeVarint(progress.timelineId())
+        .writeVarint(progress.partitionCount())
+        .writeList(progress.positions(), ResponseFormats::writeArchivePosition);
+  }
+
+  static Response.ArchiveProgress readArchiveProgress(ByteReader reader) {
+    return new Response.ArchiveProgress(
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarintAsInt(),
+        reader.readList(ResponseFormats::readArchivePosition));
   }
 
   private static void writeArchivePosition(Response.ArchivePosition position, ByteWriter writer) {

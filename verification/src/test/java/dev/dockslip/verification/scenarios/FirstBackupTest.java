@@ -11,13 +11,13 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A timeline's streams start from old checkpoints, and are no backup until they have caught up. */
@@ -25,6 +25,7 @@ class FirstBackupTest extends ArchiveScenario {
   private static final Duration UPLOAD_DURATION = Duration.ofSeconds(5);
 
   private int replicaCount = 3;
+  private @Nullable SimulatedObjectStore newStore;
 
   FirstBackupTest() {
     paymentPolicy = paymentPolicy.withArchivedIntents();
@@ -113,20 +114,43 @@ class FirstBackupTest extends ArchiveScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "ARCHIVE2-F1", message = "calls resume.*to be false but was true")
   void callsStaySuspendedIfALeaderWithoutFollowersHasUploadedToAnotherArchive() throws IOException {
-    foundingNodeCount = 2;
-    partitionCount = 2;
-    replicaCount = 1;
-    startCluster();
-    processEvent("key", "first hold");
-    int ownerId = cluster.getPlacement().findPartition("key").replicas().getFirst();
-    restartWithNewArchive(cluster.getNodes().get(ownerId - 1));
+    changeArchiveOfOneUnreplicatedNode();
     processEvent("key", "second hold");
 
     assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
         .as("calls resume")
         .isFalse();
+  }
+
+  @Test
+  void callWaitsUntilTheOtherArchiveKnowsWhatItLacks() throws IOException {
+    changeArchiveOfOneUnreplicatedNode();
+    store.setUnavailablePrefix(getForeignIndexPrefix());
+    var _ = submitEvent("key", "second hold");
+    runFor(UPLOAD_DURATION.multipliedBy(2));
+    assertThat(services.getCallIds()).hasSize(1);
+
+    store.setUnavailablePrefix(null);
+
+    waitUntil("the second hold is sent", () -> services.getCallIds().size() == 2);
+    assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
+        .isFalse();
+  }
+
+  @Test
+  void callStopsWaitingForAnArchiveThatNoLeaderUses() {
+    SimulatedNode changedNode = changeArchiveOfOneUnreplicatedNode();
+    store.setUnavailablePrefix(getForeignIndexPrefix());
+    var _ = submitEvent("key", "second hold");
+    runFor(UPLOAD_DURATION.multipliedBy(2));
+
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(changedNode))
+        .forEach(this::restartWithNewArchive);
+
+    waitUntil("the second hold is sent", () -> services.getCallIds().size() == 2);
+    assertThat(store.getObjects().keySet()).noneMatch(name -> name.contains("foreign-indexes"));
   }
 
   @Test
@@ -152,18 +176,37 @@ class FirstBackupTest extends ArchiveScenario {
     cluster.getNodes().forEach(SimulatedNode::start);
   }
 
-  private void restartWithNewArchive(SimulatedNode node) {
-    node.kill();
-    node.setArchive(
-        new SimulatedArchive(
-            new SimulatedObjectStore(simulator, "the new store"), archive.settings()));
-    node.start();
-    waitUntilReady();
+  /** Returns the node that leads the key's partition, and that has the new archive. */
+  private SimulatedNode changeArchiveOfOneUnreplicatedNode() {
+    foundingNodeCount = 2;
+    partitionCount = 2;
+    replicaCount = 1;
+    startCluster();
+    waitUntil("the cluster has format 5", () -> client.getPlacement().formatVersion() >= 5);
+    processEvent("key", "first hold");
+    int ownerId = cluster.getPlacement().findPartition("key").replicas().getFirst();
+    SimulatedNode owner = cluster.getNodes().get(ownerId - 1);
+    restartWithNewArchive(owner);
+    return owner;
   }
 
-  private void transferLeadership(SimulatedNode target) {
-    findLeader().transferLeadership(0, target);
-    waitUntil("node %s leads".formatted(target.getId()), () -> target.getLeadingTerm(0) != 0);
+  private String getForeignIndexPrefix() {
+    String name =
+        store.getObjects().keySet().stream()
+            .filter(candidate -> candidate.contains("/receipts/"))
+            .findFirst()
+            .orElseThrow();
+    return name.substring(0, name.indexOf("/receipts/")) + "/foreign-indexes/";
+  }
+
+  private void restartWithNewArchive(SimulatedNode node) {
+    node.kill();
+    if (newStore == null) {
+      newStore = new SimulatedObjectStore(simulator, "the new store");
+    }
+    node.setArchive(new SimulatedArchive(newStore, archive.settings()));
+    node.start();
+    waitUntilReady();
   }
 
   private void placeHoldAndRecover() {

@@ -246,6 +246,11 @@ abstract class SimulatedScenario {
     return cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
   }
 
+  void transferLeadership(SimulatedNode target) {
+    findLeader().transferLeadership(0, target);
+    waitUntil("node %s leads".formatted(target.getId()), () -> target.getLeadingTerm(0) != 0);
+  }
+
   /** Cuts the power of the leader of partition 0, and restarts it once it has a successor. */
   void failOver() {
     SimulatedNode leader = findLeader();
