@@ -41,8 +41,7 @@ final class NodeApplication implements DeploymentHost {
     this.previews = previews;
     this.changeListener = changeListener;
     latest = configured;
-    invocations =
-        new InvocationEnvironment(partitions.getPlacement().clusterId(), configured, previews);
+    invocations = createEnvironment(configured);
   }
 
   /** Returns the application that the node runs, or else the last one that it has run. */
@@ -84,9 +83,14 @@ final class NodeApplication implements DeploymentHost {
     }
     latest = application;
     callScheduler.setApplication(application);
-    invocations =
-        new InvocationEnvironment(partitions.getPlacement().clusterId(), application, previews);
+    invocations = createEnvironment(application);
     changeListener.run();
+  }
+
+  /** A new cluster starts with format 4 too, but has no node of the earlier release. */
+  private InvocationEnvironment createEnvironment(Application application) {
+    return new InvocationEnvironment(partitions.getPlacement().clusterId(), application, previews)
+        .withFormat4Parameters(replication.isStoreFromFormat4());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,28 @@ public final class ParameterText {
       Pattern.compile("(?<![\\d:+-])\\d\\d:\\d\\d(?![\\d:])");
   private static final Pattern ZONE_NAME = Pattern.compile("(?<=Z|:\\d\\d)\\[[\\w/:+~.-]+]");
 
+  private static final ThreadLocal<Boolean> USES_TO_STRING = ThreadLocal.withInitial(() -> false);
+
   private ParameterText() {}
+
+  /** Runs {@code action} with the form that a node of data format 4 needs to replay a request. */
+  public static <R> R runLikeFormat4(Supplier<R> action) {
+    boolean previous = USES_TO_STRING.get();
+    USES_TO_STRING.set(true);
+    try {
+      return action.get();
+    } finally {
+      USES_TO_STRING.set(previous);
+    }
+  }
 
   /** Accepts only the types whose text is the same in every replay. */
   public static String formatValue(String name, @Nullable Object value) {
     if (value instanceof BigDecimal number) {
       return number.toPlainString();
+    } else if ((value instanceof Number || value instanceof TemporalAccessor)
+        && USES_TO_STRING.get()) {
+      return value.toString();
     } else if (value instanceof Double || value instanceof Float) {
       return expandExponents(value.toString());
     } else if (value instanceof ZonedDateTime time) {
@@ -67,6 +84,13 @@ public final class ParameterText {
                 && journaled.body() instanceof RestRequest.Form journaledForm)
             ? matchesParameters(form.fields(), journaledForm.fields())
             : Objects.equals(request.body(), journaled.body()));
+  }
+
+  /** Like {@link #matchesToStringForm}, but in {@link #runLikeFormat4} the roles can be swapped. */
+  public static boolean matchesOtherForm(RestRequest request, RestRequest journaled) {
+    return matchesToStringForm(request, journaled)
+        || (USES_TO_STRING.get()
+            && matchesToStringForm(/* request= */ journaled, /* journaled= */ request));
   }
 
   private static boolean matchesPath(String[] segments, String[] journaled) {

@@ -60,6 +60,6 @@ record EncodedRequest<Q>(Codec<Q> codec, Q value, byte[] body) {
       return false;
     }
     RestRequest journaled = RestEnvelope.tryDecode(journaledBody);
-    return journaled != null && ParameterText.matchesToStringForm(request, journaled);
+    return journaled != null && ParameterText.matchesOtherForm(request, journaled);
   }
 }

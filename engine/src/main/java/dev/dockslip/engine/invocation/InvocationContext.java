@@ -23,6 +23,7 @@ import dev.dockslip.api.Timers;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.api.codec.CodecScope;
 import dev.dockslip.api.codec.RepeatedProperties;
+import dev.dockslip.api.rest.ParameterText;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.TraceContext;
@@ -124,6 +125,12 @@ public final class InvocationContext implements Context {
 
   /** Runs the handler. Nothing that it throws escapes. */
   public RunResult runHandler() {
+    return environment.usesFormat4Parameters()
+        ? ParameterText.runLikeFormat4(this::runInJournaledFormat)
+        : runInJournaledFormat();
+  }
+
+  private RunResult runInJournaledFormat() {
     return usesFormat2CallIds
         ? RepeatedProperties.runLikeFormat2(this::runLikeEarlierFormat)
         : runWithMatchingCallIds();

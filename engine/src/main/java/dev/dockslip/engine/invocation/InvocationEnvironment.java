@@ -11,18 +11,26 @@ import java.util.UUID;
  * @param firstInvocationTime separates the ids of clusters that were founded with one cluster id
  * @param withdrawnVersions the versions that were rolled back, and so are later than the current
  *     one
+ * @param usesFormat4Parameters whether a node of data format 4 may have to replay the requests
  */
 public record InvocationEnvironment(
     UUID clusterId,
     long firstInvocationTime,
     Application application,
     PreviewSink previewSink,
-    List<String> withdrawnVersions) {
+    List<String> withdrawnVersions,
+    boolean usesFormat4Parameters) {
 
   /** Creates an environment without withdrawn versions. */
   public InvocationEnvironment(
       UUID clusterId, long firstInvocationTime, Application application, PreviewSink previewSink) {
-    this(clusterId, firstInvocationTime, application, previewSink, List.of());
+    this(
+        clusterId,
+        firstInvocationTime,
+        application,
+        previewSink,
+        List.of(),
+        /* usesFormat4Parameters= */ false);
   }
 
   /** Creates the environment of a partition that has had no invocation. */
@@ -31,12 +39,18 @@ public record InvocationEnvironment(
   }
 
   public InvocationEnvironment withFirstInvocationTime(long time) {
-    return new InvocationEnvironment(clusterId, time, application, previewSink, withdrawnVersions);
+    return new InvocationEnvironment(
+        clusterId, time, application, previewSink, withdrawnVersions, usesFormat4Parameters);
   }
 
   InvocationEnvironment withWithdrawnVersions(List<String> versions) {
     return new InvocationEnvironment(
-        clusterId, firstInvocationTime, application, previewSink, versions);
+        clusterId, firstInvocationTime, application, previewSink, versions, usesFormat4Parameters);
+  }
+
+  public InvocationEnvironment withFormat4Parameters(boolean isUsed) {
+    return new InvocationEnvironment(
+        clusterId, firstInvocationTime, application, previewSink, withdrawnVersions, isUsed);
   }
 
   /** Takes previews on handler threads, and never blocks. */

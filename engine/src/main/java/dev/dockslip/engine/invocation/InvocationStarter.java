@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each key runs next, which gives every key one serial order. */
 public final class InvocationStarter {
+  private static final int STANDARD_PARAMETER_FORMAT_VERSION = 5;
+
   /** When a timer behind an input is checked again, in case that input is refused or lost. */
   private static final long DEFERRED_HINT_DELAY_MILLIS = 1000;
 
@@ -96,7 +98,7 @@ public final class InvocationStarter {
       Invocation invocation = keys.getOpenInvocation(row);
       return invocation.failureCount() > 0 && backoffs.resumeBackoff(keyId)
           ? null
-          : new Execution(environment, row, invocation, Execution.Source.OPEN_INVOCATION);
+          : new Execution(updateEnvironment(), row, invocation, Execution.Source.OPEN_INVOCATION);
     }
     KeyStore.InboxItem item = keys.getInboxHead(row);
     long dueTime = row.data.getFirstDueTime();
@@ -121,7 +123,7 @@ public final class InvocationStarter {
       return null;
     }
     return item.invocation().redriven()
-        ? new Execution(environment, row, item.invocation(), Execution.Source.INBOX)
+        ? new Execution(updateEnvironment(), row, item.invocation(), Execution.Source.INBOX)
         : startInvocation(
             row, item.invocation().trigger(), item.invocation().pin(), Execution.Source.INBOX);
   }
@@ -176,10 +178,19 @@ public final class InvocationStarter {
     }
     long id = ++header.lastInvocationId;
     return new Execution(
-        environment,
+        updateEnvironment(),
         row,
         new Invocation(
             id, clock.getTime(), clock.getUncertainty(), trigger, List.of(), pin, 0, false, 0),
         source);
+  }
+
+  /** Returns the environment of the next run. The end of an upgrade changes it. */
+  private InvocationEnvironment updateEnvironment() {
+    if (environment.usesFormat4Parameters()
+        && context.host().getPlacement().formatVersion() >= STANDARD_PARAMETER_FORMAT_VERSION) {
+      environment = environment.withFormat4Parameters(false);
+    }
+    return environment;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.replication.PeerMessage.Hello;
 import dev.dockslip.engine.replication.PeerMessage.PlacementUpdate;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.PlacementFormat;
@@ -113,6 +114,9 @@ final class HostContext {
     this.slowNodeDetector = new SlowNodeDetector(this);
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
+    if (maxFormatVersion == FormatVersions.MIN) {
+      metadata.markStoreFromFormat4();
+    }
     extendedLeaseMarker = new ExtendedLeaseMarker(logStore, metadata);
     Placement stored = metadata.getPlacement(maxFormatVersion);
     if (stored != null

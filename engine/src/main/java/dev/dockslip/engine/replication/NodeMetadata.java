@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMetadata {
   private static final int FORMAT_VERSION = 1;
   private static final String IDENTITY = "replication/identity";
+  private static final String CREATED_AFTER_FORMAT_4 = "replication/created-after-format-4";
   private static final String PLACEMENT = "replication/placement";
   private static final String COPY_LINEAGES = "replication/copy-lineages";
   private static final String BOOTS = "replication/boots";
@@ -37,6 +38,7 @@ final class NodeMetadata {
     String expected = "node " + nodeId + " of cluster " + clusterId;
     ByteReader stored = read(IDENTITY);
     if (stored == null) {
+      putFlag(CREATED_AFTER_FORMAT_4, true);
       write(IDENTITY, writer -> writer.writeString(expected));
       return;
     }
@@ -44,6 +46,16 @@ final class NodeMetadata {
     if (!owner.equals(expected)) {
       throw new IllegalStateException("the log belongs to " + owner + ", not to " + expected);
     }
+  }
+
+  /** Returns whether a release that ends at data format 4 has created the store. */
+  boolean isStoreFromFormat4() {
+    return !getFlag(CREATED_AFTER_FORMAT_4);
+  }
+
+  /** Makes the store look as such a release leaves it, for a node that stands in for one. */
+  void markStoreFromFormat4() {
+    putFlag(CREATED_AFTER_FORMAT_4, false);
   }
 
   /** Returns the stored state. Without one, the replica cannot know what it has promised. */

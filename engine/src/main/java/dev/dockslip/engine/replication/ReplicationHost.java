@@ -182,6 +182,11 @@ public final class ReplicationHost {
     return host.isConnected(nodeId);
   }
 
+  /** See {@link NodeMetadata#isStoreFromFormat4}. */
+  public boolean isStoreFromFormat4() {
+    return host.metadata.isStoreFromFormat4();
+  }
+
   /** See {@link ArchivePositionQueries#addQuery}. */
   public void queryArchivePositions(Consumer<List<Response.ArchivePosition>> callback) {
     archivePositionQueries.addQuery(callback);
