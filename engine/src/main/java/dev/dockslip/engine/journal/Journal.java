@@ -314,9 +314,9 @@ public final class Journal implements RowReader, RowWriter {
         || uncommittedEntries.size() >= limits.maxUncommittedEntryCount();
   }
 
-  /** Returns whether an entry is uncommitted, and no action waits for the seal of the open one. */
+  /** Returns whether no action waits for the seal of the open entry. */
   public boolean allowsDeferredSeal() {
-    return !uncommittedEntries.isEmpty() && sealActions.isEmpty();
+    return sealActions.isEmpty();
   }
 
   /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The event loop's side of a partition. It passes Raft's events and clients' requests to the {@link
  * PartitionEngine}, and bounds what waits there.
  */
-public final class Partition implements ReplicaListener {
+public final class Partition implements ReplicaListener, Replica.RoundParticipant {
   /** Room beyond the input queue, so that other requests and messages pass under overload. */
   private static final int RESERVED_QUEUE_BYTES = 8 << 20;
 
@@ -47,11 +47,6 @@ public final class Partition implements ReplicaListener {
 
   /** Bounds one task of the worker, and the requests that the memory account does not know yet. */
   private static final int MAX_UNPOSTED_BYTES = 32 << 10;
-
-  private static final long POST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-  /** Leaves the worker time to load the rows and run the batches before the release. */
-  private static final long POST_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final long RETRY_AFTER_MILLIS = 10;
   private static final long RECLAMATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -109,7 +104,11 @@ public final class Partition implements ReplicaListener {
   private final MemoryAccount requestMemory;
   private List<PartitionEngine.Arrival> unpostedRequests = new ArrayList<>();
   private long unpostedBytes;
-  private long lastPostNanos;
+  private boolean hasJoinedRound;
+
+  /** The commit rounds that the engine has not finished. */
+  private int runningRoundCount;
+
   private @Nullable PartitionStore store;
   private boolean isElected;
   private boolean isServing;
@@ -153,16 +152,14 @@ public final class Partition implements ReplicaListener {
     lastActiveNanos = nextReclamationNanos;
     staleLeaderEndNanos = nextReclamationNanos;
     saturationEndNanos = nextReclamationNanos;
-    lastPostNanos = nextReclamationNanos - POST_INTERVAL_NANOS;
     maxDirtyBytes = services.maxDirtyBytes();
     engine = new PartitionEngine(this, services);
   }
 
   /** Queues a request of {@code byteCount} bytes, or refuses it. */
   public void handleRequest(Caller caller, Request.ToPartition request, int byteCount) {
-    boolean isExternalInput =
-        (request instanceof Request.Produce || request instanceof Request.SubmitEvent)
-            && !caller.session().isPeer();
+    boolean isInput = request instanceof Request.Produce || request instanceof Request.SubmitEvent;
+    boolean isExternalInput = isInput && !caller.session().isPeer();
     int heapBytes =
         request instanceof Request.Produce batch
             ? Math.max(byteCount, batch.inputs().size() * MIN_INPUT_BYTES)
@@ -170,8 +167,9 @@ public final class Partition implements ReplicaListener {
 
     // Only batches share a task, because handling one writes nothing to the open entry.
     boolean isBatch = request instanceof Request.Produce;
+    boolean waitsForRound = isElected && isPeriodicRequest(request) && tryJoinRound();
     if (!isBatch) {
-      postRequests();
+      postRequests(/* wakesWorker= */ !waitsForRound);
     }
     if (!isElected) {
       refuseAsFollower(caller);
@@ -183,48 +181,72 @@ public final class Partition implements ReplicaListener {
       unpostedRequests.add(
           new PartitionEngine.Arrival(caller, request, eventLoop.getNanoTime(), queuedBytes));
       unpostedBytes += queuedBytes;
+      if (isInput) {
+        replica.recordInput();
+      }
       if (!isBatch || unpostedBytes >= MAX_UNPOSTED_BYTES) {
-        postRequests();
-      } else if (unpostedRequests.size() == 1) {
-        schedulePost(eventLoop);
+        postRequests(/* wakesWorker= */ !waitsForRound);
+      } else if (unpostedRequests.size() == 1 && !tryJoinRound()) {
+        // The batches of one pass of the event loop share a task.
+        eventLoop.execute(this::postRequests);
       }
     }
   }
 
-  /**
-   * The batches of one pass of the event loop share a round. While their entry would wait for the
-   * node's next release of proposals anyway, so do those of an interval.
-   */
-  private void schedulePost(EventLoop eventLoop) {
-    long delayNanos =
-        Math.min(
-            lastPostNanos + POST_INTERVAL_NANOS - eventLoop.getNanoTime(),
-            replica.getProposalDelayNanos() - POST_MARGIN_NANOS);
-    List<PartitionEngine.Arrival> requests = unpostedRequests;
-    Runnable postAction = () -> postIfCurrent(requests);
-    if (delayNanos > 0) {
-      eventLoop.schedule(delayNanos, postAction);
-    } else {
-      eventLoop.execute(postAction);
+  /** Clients repeat these for as long as input flows, and each would wake a worker. */
+  private static boolean isPeriodicRequest(Request request) {
+    return request instanceof Request.Fetch
+        || request instanceof Request.Acknowledge
+        || request instanceof Request.ReportInputs;
+  }
+
+  private boolean tryJoinRound() {
+    hasJoinedRound = hasJoinedRound || replica.joinRound(this);
+    return hasJoinedRound;
+  }
+
+  /** Makes the engine seal its open entry in the node's next commit round. */
+  void scheduleSeal() {
+    if (!tryJoinRound()) {
+      engine.postSeal();
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void postIfCurrent(List<PartitionEngine.Arrival> requests) {
-    if (requests == unpostedRequests) {
-      postRequests();
+  @Override
+  public boolean startRound(long deadlineNanos) {
+    hasJoinedRound = false;
+    postRequests();
+    recordActivity(services.environment().eventLoop().getNanoTime());
+    engine.postCommitRound(deadlineNanos);
+    return ++runningRoundCount == 1;
+  }
+
+  /** Reports that the engine has finished {@code roundCount} commit rounds. */
+  void finishRounds(int roundCount) {
+    runningRoundCount -= roundCount;
+    if (runningRoundCount == 0) {
+      replica.finishRound(this);
     }
+  }
+
+  /** Requires that every request that has arrived is posted. */
+  private void recordActivity(long nowNanos) {
+    detectPause(nowNanos);
+    lastActiveNanos = nowNanos;
   }
 
   private void postRequests() {
+    postRequests(/* wakesWorker= */ true);
+  }
+
+  private void postRequests(boolean wakesWorker) {
     if (unpostedRequests.isEmpty()) {
       return;
     }
     long lastArrivalNanos = unpostedRequests.getLast().nanos();
     detectPause(lastArrivalNanos);
-    engine.postRequests(unpostedRequests, unpostedBytes);
+    engine.postRequests(unpostedRequests, unpostedBytes, wakesWorker);
     lastActiveNanos = lastArrivalNanos;
-    lastPostNanos = services.environment().eventLoop().getNanoTime();
     requestMemory.addBytes(unpostedBytes);
     unpostedRequests = new ArrayList<>();
     unpostedBytes = 0;
@@ -263,12 +285,15 @@ public final class Partition implements ReplicaListener {
 
   /** Wakes the leader if it has timers or timeouts to attend to. */
   public void tick(long nowNanos, @Nullable PartitionShortage shortage) {
-    postRequests();
+    if (!hasJoinedRound || nowNanos - lastActiveNanos > MIN_PAUSE_NANOS) {
+      postRequests();
+    }
     this.shortage = PartitionShortage.includeArchive(shortage, archiveStatus);
     loadSampler.tick(nowNanos, engine.isInRound());
     requestMemory.setUsedBytes(engine.getQueuedBytes());
-    detectPause(nowNanos);
-    lastActiveNanos = nowNanos;
+    if (unpostedRequests.isEmpty()) {
+      recordActivity(nowNanos);
+    }
     if (isReady() && servedTerm == replica.getTerm() && nowNanos - staleLeaderEndNanos >= 0) {
       leaderSeenNanos = nowNanos;
     }
@@ -284,7 +309,7 @@ public final class Partition implements ReplicaListener {
       engine.post(() -> {});
     }
     lackedApplication = invocations == null;
-    if (isElected) {
+    if (isElected && !hasJoinedRound) {
       engine.wakeIfDue(nowNanos);
     }
   }
@@ -386,8 +411,6 @@ public final class Partition implements ReplicaListener {
       replayStartNanos = services.environment().eventLoop().getNanoTime();
     }
     engine.post(() -> engine.applyEntries(entries));
-    // A commit may advance the release.
-    postRequests();
   }
 
   @Override

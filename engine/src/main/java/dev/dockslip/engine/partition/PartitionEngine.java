@@ -50,9 +50,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** A deferred entry is sealed this long before the node's next release of proposals. */
-  private static final long SEAL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
   /** From this fraction of a full entry on, an entry's fixed costs no longer matter. */
   private static final int FULL_BYTES_PER_DEFERRED_BYTE = 4;
 
@@ -76,11 +73,16 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /** Whether the open entry has outlasted a round. */
   private boolean isEntryDeferred;
 
-  /** Counts the proposals, so that a timer can tell whether its entry is still open. */
-  private final AtomicLong proposalCount = new AtomicLong();
-
-  /** Set for a round at the end of a deferral, and by a commit, which may advance the release. */
+  /** Set for a round at the end of a deferral. */
   private boolean mustSealEntry;
+
+  /** Whether the event loop was asked to end the current deferral. */
+  private boolean isSealScheduled;
+
+  /** The node's commit rounds that have started here, and have not been reported as finished. */
+  private int commitRoundCount;
+
+  private long commitRoundDeadlineNanos;
 
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
@@ -143,16 +145,37 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         });
   }
 
-  /** Posts {@code requests}, which occupy {@code byteCount} bytes, as one task. */
-  void postRequests(List<Arrival> requests, long byteCount) {
+  /**
+   * Posts {@code requests}, which occupy {@code byteCount} bytes, as one task.
+   *
+   * @param wakesWorker false if a commit round will do that
+   */
+  void postRequests(List<Arrival> requests, long byteCount, boolean wakesWorker) {
     mailboxRequestBytes.addAndGet(byteCount);
-    post(
+    mailbox.add(
         () -> {
           requests.forEach(this::handleRequest);
           if (leadership != null) {
             leaderQueuedBytes = leadership.getLeader().getQueuedInputBytes();
           }
           mailboxRequestBytes.addAndGet(-byteCount);
+        });
+    if (wakesWorker) {
+      wakeAction.run();
+    }
+  }
+
+  void postSeal() {
+    post(() -> mustSealEntry = true);
+  }
+
+  /** See {@link Replica.RoundParticipant#startRound}. */
+  void postCommitRound(long deadlineNanos) {
+    post(
+        () -> {
+          if (commitRoundCount++ == 0) {
+            commitRoundDeadlineNanos = deadlineNanos;
+          }
         });
   }
 
@@ -331,7 +354,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /** Proposes an entry that the rows include already. If it commits, {@code commitActions} run. */
   void proposeCommand(long term, Supplier<byte[]> command, List<Runnable> commitActions) {
     isEntryDeferred = false;
-    proposalCount.incrementAndGet();
     getRows().addSpeculativeEntry(term, commitActions);
     runOnLoop(() -> partition.getReplica().propose(term, command.get()));
   }
@@ -347,7 +369,6 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   @Override
   public void onProposalCommitted(long index) {
-    mustSealEntry = true;
     if (leadership != null) {
       leadership.getLeader().onEntryCommitted(index);
     } else if (splitRole != null) {
@@ -450,7 +471,13 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private void endRound() {
     isInRound = false;
 
-    isEntryDeferred = leadership != null && tryDeferEntry();
+    boolean awaitsInput =
+        commitRoundCount > 0
+            && leadership != null
+            && leadership.getLeader().getQueuedInputBytes() > 0
+            && eventLoop.getNanoTime() - commitRoundDeadlineNanos < 0;
+    isEntryDeferred = leadership != null && tryDeferEntry(awaitsInput);
+    isSealScheduled &= isEntryDeferred;
     mustSealEntry = false;
     if (leadership != null) {
       PartitionProcessor leader = leadership.getLeader();
@@ -461,6 +488,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       }
       leaderQueuedBytes = leader.getQueuedInputBytes();
       nextRoundNanos = leader.getNextRoundNanos();
+    }
+    if (commitRoundCount > 0 && !awaitsInput) {
+      int finishedCount = commitRoundCount;
+      commitRoundCount = 0;
+      runOnLoop(() -> partition.finishRounds(finishedCount));
     }
     switchApplicationIfNeeded();
     boolean hasSplitWork = !isEntryDeferred && advanceSplits();
@@ -487,13 +519,13 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   /**
    * Keeps the entry open while it would only wait for the node's next release of proposals, because
    * each entry costs every replica as much as several events. See journal/deferred-entries.md.
+   *
+   * @param awaitsInput whether the current commit round has time left for queued input
    */
-  private boolean tryDeferEntry() {
+  private boolean tryDeferEntry(boolean awaitsInput) {
     SplitRole role = requireNonNull(splitRole);
     Journal journal = role.getJournal();
-    long delayNanos = partition.getReplica().getProposalDelayNanos() - SEAL_MARGIN_NANOS;
-    if (delayNanos <= 0
-        || mustSealEntry
+    if (mustSealEntry
         || !journal.allowsDeferredSeal()
         || journal.getOpenEntryBytes() * FULL_BYTES_PER_DEFERRED_BYTE
             >= services.settings().limits().fullEntryBytes()
@@ -501,18 +533,19 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         || role.getSplits().hasWork()) {
       return false;
     }
-    if (!isEntryDeferred) {
-      long previousCount = proposalCount.get();
-      runOnLoop(() -> eventLoop.schedule(delayNanos, () -> endDeferral(previousCount)));
+    PartitionProcessor leader = requireNonNull(leadership).getLeader();
+    if (commitRoundCount > 0) {
+      // With work that is ready, another round follows at once.
+      return awaitsInput && mayStartRun() && leader.findReadyClass() != null;
+    }
+    if (!journal.hasOpenEntry() || partition.getReplica().getRoundDelayNanos() <= 0) {
+      return false;
+    }
+    if (!isSealScheduled) {
+      isSealScheduled = true;
+      runOnLoop(partition::scheduleSeal);
     }
     return true;
-  }
-
-  /** Called on the event loop. */
-  private void endDeferral(long previousCount) {
-    if (proposalCount.get() == previousCount) {
-      post(() -> mustSealEntry = true);
-    }
   }
 
   /** A leader runs nothing before it has applied an entry of its own term, and so all before it. */

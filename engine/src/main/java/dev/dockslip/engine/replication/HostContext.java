@@ -35,6 +35,7 @@ final class HostContext {
   final HostLoop loop;
   final PeerConnections connections;
   final ProposalBatcher proposals;
+  final RoundScheduler rounds;
   final NodeMetadata metadata;
   final BootHistory bootHistory;
   final AddressProbe addressProbe;
@@ -109,6 +110,7 @@ final class HostContext {
     this.loop = new HostLoop(environment, this::closeConnections);
     this.connections = new PeerConnections(loop, environment.network(), acceptor);
     this.proposals = new ProposalBatcher(loop);
+    this.rounds = new RoundScheduler(loop, proposals);
     this.metadata = new NodeMetadata(logStore);
     this.survivorClock = new SurvivorClock(loop::getNanoTime, environment.wallClockNanos());
     this.slowNodeDetector = new SlowNodeDetector(this);

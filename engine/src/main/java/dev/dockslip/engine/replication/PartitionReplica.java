@@ -485,8 +485,23 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
-  public long getProposalDelayNanos() {
-    return host.proposals.getReleaseDelayNanos();
+  public void recordInput() {
+    host.rounds.recordInput();
+  }
+
+  @Override
+  public long getRoundDelayNanos() {
+    return host.rounds.getDelayNanos();
+  }
+
+  @Override
+  public boolean joinRound(RoundParticipant participant) {
+    return host.rounds.joinRound(participant);
+  }
+
+  @Override
+  public void finishRound(RoundParticipant participant) {
+    host.rounds.finishRound(participant);
   }
 
   @Override

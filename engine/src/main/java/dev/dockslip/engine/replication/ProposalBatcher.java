@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit across the partitions that a node leads. The proposals of a batch share one frame
@@ -27,10 +28,26 @@ final class ProposalBatcher {
 
   static final int LARGE_BATCH_BYTES = 16 << 10;
 
+  /** From this size on, a batch's fixed costs no longer matter, and it waits for no round. */
+  static final int FULL_BATCH_BYTES = 1 << 20;
+
   /** A replica, as the batcher sees it. */
   interface Proposer {
     /** Appends {@code command}, and returns false instead if {@code term} has ended. */
     boolean appendCommand(long term, byte[] command);
+  }
+
+  /** Follows the batches, and tells when more proposals are expected. */
+  interface Listener {
+    default void onReleased() {}
+
+    /** The last batch has committed {@code commitNanos} after its release. */
+    default void onCommitted(long commitNanos) {}
+
+    /** Returns the longest time until the proposals of the next round arrive, or 0 for none. */
+    default long getNextRoundDelayNanos() {
+      return 0;
+    }
   }
 
   private record Proposal(Proposer proposer, long term, byte[] command) {}
@@ -43,9 +60,18 @@ final class ProposalBatcher {
   /** Those that have not committed their part of the last batch. */
   private final Set<Proposer> replicatingProposers = new HashSet<>();
 
+  private Listener listener = new Listener() {};
+  private long waitingBytes;
+
+  /** Set from the start of a round until its partitions have proposed, or until the release. */
+  private @Nullable Long holdEndNanos;
+
+  /** Whether the waiting proposals include those of a round, and so wait for no later one. */
+  private boolean hasRoundProposals;
+
   private long maxIntervalNanos;
   private long lastReleaseNanos;
-  private volatile long nextReleaseNanos;
+  private long nextReleaseNanos;
   private boolean isReleaseScheduled;
   private boolean isNextExpedited;
   private boolean wasLastExpedited;
@@ -59,8 +85,31 @@ final class ProposalBatcher {
     nextReleaseNanos = lastReleaseNanos;
   }
 
+  void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
   void addProposal(Proposer proposer, long term, byte[] command) {
     waitingProposals.add(new Proposal(proposer, term, command));
+    if (waitingBytes < FULL_BATCH_BYTES && waitingBytes + command.length >= FULL_BATCH_BYTES) {
+      cancelRelease();
+    }
+    waitingBytes += command.length;
+    scheduleRelease();
+  }
+
+  /** Releases nothing until {@link #endHold}, for at most {@code timeoutNanos}. */
+  void startHold(long timeoutNanos) {
+    holdEndNanos = loop.getNanoTime() + timeoutNanos;
+    cancelRelease();
+    scheduleRelease();
+  }
+
+  /** Reports that a round has made its proposals. */
+  void endHold() {
+    holdEndNanos = null;
+    hasRoundProposals = !waitingProposals.isEmpty();
+    cancelRelease();
     scheduleRelease();
   }
 
@@ -76,7 +125,7 @@ final class ProposalBatcher {
     }
   }
 
-  /** Returns the time until the next release, unless a commit brings it forward. Thread-safe. */
+  /** Returns the time until the next release, unless a commit brings it forward. */
   long getReleaseDelayNanos() {
     return nextReleaseNanos - loop.getNanoTime();
   }
@@ -89,6 +138,7 @@ final class ProposalBatcher {
       long commitNanos = loop.getNanoTime() - lastReleaseNanos;
       setInterval(Math.min((long) (commitNanos * INTERVAL_PER_COMMIT_TIME), maxIntervalNanos));
       scheduleRelease();
+      listener.onCommitted(commitNanos);
     }
   }
 
@@ -104,7 +154,7 @@ final class ProposalBatcher {
             releaseProposals();
           }
         };
-    long delayNanos = nextReleaseNanos - loop.getNanoTime();
+    long delayNanos = Math.max(getReleaseDelayNanos(), getHoldNanos());
     if (delayNanos > 0) {
       loop.schedule(delayNanos, release);
     } else {
@@ -112,15 +162,23 @@ final class ProposalBatcher {
     }
   }
 
+  /** Returns how long the waiting proposals wait for those of the current or the next round. */
+  private long getHoldNanos() {
+    if (holdEndNanos != null) {
+      return holdEndNanos - loop.getNanoTime();
+    }
+    return hasRoundProposals || isNextExpedited || waitingBytes >= FULL_BATCH_BYTES
+        ? 0
+        : listener.getNextRoundDelayNanos();
+  }
+
   /** Appends the waiting proposals now. */
   void releaseProposals() {
     lastReleaseNanos = loop.getNanoTime();
     wasLastExpedited = isNextExpedited;
     isNextExpedited = false;
-    long byteCount =
-        waitingProposals.stream().mapToLong(proposal -> proposal.command().length).sum();
     maxIntervalNanos =
-        byteCount < LARGE_BATCH_BYTES ? MAX_LIGHT_LOAD_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+        waitingBytes < LARGE_BATCH_BYTES ? MAX_LIGHT_LOAD_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
     setInterval(maxIntervalNanos);
     replicatingProposers.clear();
     for (Proposal proposal : waitingProposals) {
@@ -129,13 +187,21 @@ final class ProposalBatcher {
       }
     }
     waitingProposals.clear();
+    waitingBytes = 0;
+    holdEndNanos = null;
+    hasRoundProposals = false;
     if (replicatingProposers.isEmpty()) {
       setInterval(0);
     }
+    listener.onReleased();
   }
 
   private void setInterval(long intervalNanos) {
     nextReleaseNanos = lastReleaseNanos + intervalNanos;
+    cancelRelease();
+  }
+
+  private void cancelRelease() {
     isReleaseScheduled = false;
     generation++;
   }

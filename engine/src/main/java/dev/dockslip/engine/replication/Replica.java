@@ -9,6 +9,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** One partition's Raft group, as its state machine sees it. Called on the event loop. */
 public interface Replica {
+  /** A state machine with input or an open entry for the node's next commit round. */
+  interface RoundParticipant {
+    /**
+     * Starts to run the input, and seals the entry by about {@code deadlineNanos}. Returns whether
+     * the other partitions should wait for {@link #finishRound}.
+     */
+    boolean startRound(long deadlineNanos);
+  }
+
   /**
    * Appends {@code command} to the log if this replica leads in {@code term}, and otherwise ignores
    * it. The commands of a term commit in order: what commits is always a prefix of them.
@@ -18,12 +27,24 @@ public interface Replica {
   /** Asks that the command which this task proposes next does not wait for others. */
   default void expediteProposal() {}
 
-  /**
-   * Returns how long a command that is proposed now is expected to wait for others. Thread-safe.
-   */
-  default long getProposalDelayNanos() {
+  /** Reports the arrival of an input, so that further ones can share its commit round. */
+  default void recordInput() {}
+
+  /** Returns the expected time until the node starts its next commit round. Thread-safe. */
+  default long getRoundDelayNanos() {
     return 0;
   }
+
+  /**
+   * Starts {@code participant} in the node's next commit round. Returns false instead if it need
+   * not wait for one.
+   */
+  default boolean joinRound(RoundParticipant participant) {
+    return false;
+  }
+
+  /** Reports that {@code participant} has proposed the entry of its round, if it has one. */
+  default void finishRound(RoundParticipant participant) {}
 
   /** Reports that delivered entries up to {@code index} are applied, so that more can follow. */
   void acknowledgeApplied(long index);

@@ -213,9 +213,10 @@ class ArchiveRetentionTest extends ArchiveScenario {
   }
 
   @Test
-  void expiryKeepsOlderCheckpointsIfTheNewestIsDamaged() {
+  void expiryKeepsOlderCheckpointsIfTheNewestIsDamaged() throws IOException {
     processLargeEvents("large", 50);
     processAndUpload("event");
+    deleteChunksWithoutManifest();
     NavigableMap<String, byte[]> objects = store.getObjects();
     String chunk =
         objects.keySet().stream().filter(name -> name.contains("/rows/")).findFirst().orElseThrow();

@@ -94,7 +94,7 @@ class BackpressureTest extends SimulatedScenario {
     // Each opens an entry that cannot commit, until the leader admits nothing.
     for (int count = 0; count < 80; count++) {
       connection.sendRequest(new Request.GetPartitionStatus(0));
-      runFor(Duration.ofMillis(1));
+      runFor(Duration.ofMillis(5));
     }
 
     long lastId = 0;

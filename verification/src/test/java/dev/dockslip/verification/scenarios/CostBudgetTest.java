@@ -69,7 +69,7 @@ class CostBudgetTest extends SimulatedScenario {
           hot-key | 1 | 13743 29 9076 12387 4734 3128 62545
           postponed-timer | 2000 | 32255 107 96892 19044 7285 3611 67014
           fired-timer | 20000 | 33736 147 327000 22991 9572 4377 70208
-          message | 2000 | 34647 196 192952 28565 13399 4368 87647
+          message | 2000 | 28815 138 151145 21846 9855 4077 110596
           call | 2000 | 34478 295 133299 38739 19929 3707 230915
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
