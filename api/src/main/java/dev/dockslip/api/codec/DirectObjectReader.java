@@ -23,10 +23,35 @@ import tools.jackson.databind.deser.SettableBeanProperty;
 final class DirectObjectReader {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
-  /**
-   * @param index that of a record's component, or of a class's property
-   */
-  private record Property(int index, DirectReader reader) {}
+  /** One spelling of a property. */
+  private static final class Property {
+    /** That of a record's component, or of a class's property. */
+    final int index;
+
+    final DirectReader reader;
+    final PlainPropertyScanner.Token name;
+
+    /** {@link Kind#JSON} if no value is plain. */
+    final Kind kind;
+
+    /** What has last followed this one. It is only a prediction, so threads share it unlocked. */
+    Property successor = this;
+
+    Property(int index, String name, DirectReader reader) {
+      this.index = index;
+      this.reader = reader;
+      this.name = PlainPropertyScanner.Token.ofName(name);
+      kind = reader instanceof DirectScalarReader scalar ? scalar.getKind() : Kind.JSON;
+    }
+
+    /** Even a write of the same value would invalidate the cache line on other cores. */
+    @SuppressWarnings("ReferenceEquality")
+    void setSuccessor(Property next) {
+      if (successor != next) {
+        successor = next;
+      }
+    }
+  }
 
   private final Class<?> type;
   private final @Nullable String typeProperty;
@@ -34,6 +59,9 @@ final class DirectObjectReader {
 
   /** By the index of a name or an alias in {@link #matcher}. */
   private final Property[] properties;
+
+  /** Precedes the first property, and is never read itself. */
+  private final Property start = new Property(-1, "", parser -> null);
 
   /** One bit per {@link Property#index}. */
   private final long requiredMask;
@@ -61,7 +89,7 @@ final class DirectObjectReader {
       spellings.add(target.getFullName());
       for (PropertyName spelling : spellings.stream().distinct().toList()) {
         names.add(Named.fromString(spelling.getSimpleName()));
-        matches.add(new Property(index, readers.get(position)));
+        matches.add(new Property(index, spelling.getSimpleName(), readers.get(position)));
       }
       required |= target.isRequired() ? 1L << index : 0;
       if (type.isRecord()) {
@@ -105,27 +133,29 @@ final class DirectObjectReader {
   }
 
   /** Reads the rest of the object that {@code parser} is in, which is past any type id. */
-  Object readProperties(JsonParser parser) {
+  Object readProperties(ReusableParser parser) {
     @Nullable Object[] values = absentValues.clone();
     long presentMask = 0;
-    for (int match = parser.nextNameMatch(matcher);
-        match != PropertyNameMatcher.MATCH_END_OBJECT;
-        match = parser.nextNameMatch(matcher)) {
-      if (match < 0) {
-        skipProperty(parser);
-        continue;
+    Property previous = start;
+    while (true) {
+      Property property = previous.successor;
+      Object value =
+          property.kind == Kind.JSON ? null : parser.tryReadProperty(property.name, property.kind);
+      if (value == null) {
+        property = findNextProperty(parser);
+        if (property == null) {
+          break;
+        }
+        previous.setSuccessor(property);
+        parser.nextToken();
+        value = property.reader.readValue(parser);
       }
-      Property property = properties[match];
       if ((presentMask & (1L << property.index)) != 0) {
         throw new MismatchException();
       }
       presentMask |= 1L << property.index;
-      parser.nextToken();
-      // The test spares most values a megamorphic call.
-      values[property.index] =
-          property.reader instanceof DirectScalarReader scalar
-              ? scalar.readValue(parser)
-              : property.reader.readValue(parser);
+      values[property.index] = value;
+      previous = property;
     }
     if ((presentMask & requiredMask) != requiredMask) {
       throw new MismatchException();
@@ -135,6 +165,19 @@ final class DirectObjectReader {
     } catch (Throwable throwable) {
       throw Handles.toUnchecked(throwable);
     }
+  }
+
+  /** Consumes the next known name, or returns null at the end of the object. */
+  private @Nullable Property findNextProperty(JsonParser parser) {
+    for (int match = parser.nextNameMatch(matcher);
+        match != PropertyNameMatcher.MATCH_END_OBJECT;
+        match = parser.nextNameMatch(matcher)) {
+      if (match >= 0) {
+        return properties[match];
+      }
+      skipProperty(parser);
+    }
+    return null;
   }
 
   private void skipProperty(JsonParser parser) {

@@ -1,7 +1,6 @@
 package dev.dockslip.api.codec;
 
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 
 /**
  * Builds the values of one declared type from the tokens of Jackson's parser, without its general
@@ -10,5 +9,5 @@ import tools.jackson.core.JsonParser;
  */
 interface DirectReader {
   /** Reads the value whose first token is the current one of {@code parser}. */
-  @Nullable Object readValue(JsonParser parser);
+  @Nullable Object readValue(ReusableParser parser);
 }

@@ -112,7 +112,7 @@ final class DirectReaders {
   }
 
   @SuppressWarnings("unchecked") // The instantiator is that of a collection.
-  private static Object readCollection(JsonParser parser, Object empty, DirectReader content) {
+  private static Object readCollection(ReusableParser parser, Object empty, DirectReader content) {
     Collection<@Nullable Object> elements = (Collection<@Nullable Object>) empty;
     expectToken(parser, JsonToken.START_ARRAY);
     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -122,7 +122,7 @@ final class DirectReaders {
   }
 
   @SuppressWarnings("unchecked") // The instantiator is that of a map.
-  private static Object readMap(JsonParser parser, Object empty, DirectReader content) {
+  private static Object readMap(ReusableParser parser, Object empty, DirectReader content) {
     Map<String, @Nullable Object> map = (Map<String, @Nullable Object>) empty;
     expectToken(parser, JsonToken.START_OBJECT);
     int entryCount = 0;
@@ -141,7 +141,7 @@ final class DirectReaders {
     return parser.hasToken(JsonToken.VALUE_NULL);
   }
 
-  private static JsonParser expectToken(JsonParser parser, JsonToken expected) {
+  private static ReusableParser expectToken(ReusableParser parser, JsonToken expected) {
     if (!parser.hasToken(expected)) {
       throw new MismatchException();
     }
@@ -152,26 +152,25 @@ final class DirectReaders {
   private final class SubtypeReader implements DirectReader {
     private final JavaType declared;
     private final SerializedString typeProperty;
+    private final PlainPropertyScanner.Token typeToken;
     private final Map<String, Class<?>> classesById = new HashMap<>();
     private final Map<String, Optional<DirectObjectReader>> readersById = new ConcurrentHashMap<>();
 
     SubtypeReader(JavaType declared, String typeProperty, ClassAnalysis analysis) {
       this.declared = declared;
       this.typeProperty = new SerializedString(typeProperty);
+      typeToken = PlainPropertyScanner.Token.ofName(typeProperty);
       for (Class<?> subtype : analysis.listSubtypes(declared)) {
         analysis.findTypeId(declared, subtype).ifPresent(id -> classesById.put(id, subtype));
       }
     }
 
     @Override
-    public @Nullable Object readValue(JsonParser parser) {
+    public @Nullable Object readValue(ReusableParser parser) {
       if (isNull(parser)) {
         return null;
-      } else if (!expectToken(parser, JsonToken.START_OBJECT).nextName(typeProperty)
-          || parser.nextToken() != JsonToken.VALUE_STRING) {
-        throw new MismatchException();
       }
-      String id = parser.getString();
+      String id = readTypeId(expectToken(parser, JsonToken.START_OBJECT));
       Optional<DirectObjectReader> reader = readersById.get(id);
       if (reader == null) {
         Class<?> subtype = classesById.get(id);
@@ -182,6 +181,15 @@ final class DirectReaders {
         readersById.put(id, reader);
       }
       return reader.orElseThrow(MismatchException::new).readProperties(parser);
+    }
+
+    private String readTypeId(ReusableParser parser) {
+      if (parser.tryReadProperty(typeToken, Kind.STRING) instanceof String id) {
+        return id;
+      } else if (!parser.nextName(typeProperty) || parser.nextToken() != JsonToken.VALUE_STRING) {
+        throw new MismatchException();
+      }
+      return parser.getString();
     }
   }
 }

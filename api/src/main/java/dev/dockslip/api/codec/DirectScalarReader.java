@@ -4,14 +4,13 @@ import dev.dockslip.api.codec.Layout.MismatchException;
 import java.lang.invoke.MethodType;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 
 /**
  * Reads strings, booleans and numbers in their usual form, and gives any other scalar to Jackson's
- * own deserializer. One class for all keeps the call in {@link DirectObjectReader} monomorphic.
+ * own deserializer.
  */
 final class DirectScalarReader implements DirectReader {
   private static final Map<Class<?>, Kind> KINDS =
@@ -30,8 +29,13 @@ final class DirectScalarReader implements DirectReader {
     this.deserializer = deserializer;
   }
 
+  /** Returns the kind that this class converts by itself, or else {@link Kind#JSON}. */
+  Kind getKind() {
+    return kind;
+  }
+
   @Override
-  public @Nullable Object readValue(JsonParser parser) {
+  public @Nullable Object readValue(ReusableParser parser) {
     JsonToken token = parser.currentToken();
     if (kind == Kind.STRING && token == JsonToken.VALUE_STRING) {
       return parser.getString();

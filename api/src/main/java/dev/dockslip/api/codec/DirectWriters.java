@@ -164,7 +164,7 @@ final class DirectWriters {
   }
 
   /** Jackson escapes a property's name by other code than a string. */
-  private static byte[] encodeName(String name) {
+  static byte[] encodeName(String name) {
     JsonOutput output = new JsonOutput(name.length());
     output.writeByte('"');
     output.writeRaw(new SerializedString(name).asQuotedUTF8());

@@ -20,7 +20,7 @@ public final class JsonDocuments {
   }
 
   static <T> @Nullable T tryRead(
-      byte[] bytes, Function<JsonParser, @Nullable T> reader, CodecScope scope) {
+      byte[] bytes, Function<? super ReusableParser, @Nullable T> reader, CodecScope scope) {
     ReusableParser parser = scope.idleParser;
     if (parser == null || bytes.length > BoundedJsonFactory.MAX_SHARING_DOCUMENT_BYTES) {
       parser = PARSERS.createReusableParser(bytes.length);

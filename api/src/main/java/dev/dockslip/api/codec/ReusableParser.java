@@ -1,5 +1,6 @@
 package dev.dockslip.api.codec;
 
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.io.IOContext;
 import tools.jackson.core.json.UTF8StreamJsonParser;
@@ -18,6 +19,7 @@ final class ReusableParser extends UTF8StreamJsonParser {
 
   private static final byte[] NO_BYTES = {};
 
+  private final PlainPropertyScanner scanner = new PlainPropertyScanner();
   private int documentCount;
 
   ReusableParser(
@@ -42,6 +44,26 @@ final class ReusableParser extends UTF8StreamJsonParser {
     _inputPtr = 0;
     _inputEnd = document.length;
     documentCount++;
+  }
+
+  /**
+   * Consumes the next property of the current object and returns its value, if {@link
+   * PlainPropertyScanner} recognizes it. Otherwise returns null. The current token stays as it is.
+   */
+  @Nullable Object tryReadProperty(PlainPropertyScanner.Token name, Kind kind) {
+    // Jackson consumes the characters of a skipped string only with its next token.
+    if (_tokenIncomplete) {
+      return null;
+    }
+    boolean isFirst = _streamReadContext.getEntryCount() == 0;
+    Object value = scanner.scanProperty(_inputBuffer, _inputPtr, isFirst, name, kind);
+    if (value != null) {
+      _streamReadConstraints.validateStringLength(scanner.endOffset - _inputPtr);
+      _inputPtr = scanner.endOffset;
+      // Counts the property, so that Jackson requires a comma before the next one.
+      _streamReadContext.expectComma();
+    }
+    return value;
   }
 
   /** Returns whether only whitespace follows. Unlike {@link #nextToken}, it leaves this open. */
