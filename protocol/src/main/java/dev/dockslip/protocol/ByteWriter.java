@@ -64,6 +64,14 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes the {@code byteCount} most significant bytes of {@code value}, at most 8. */
+  public ByteWriter writeHighBytes(long value, int byteCount) {
+    ensureCapacity(Long.BYTES);
+    LONG.set(buffer, size, value);
+    size += byteCount;
+    return this;
+  }
+
   /** Writes {@code value} as an unsigned LEB128 number: one byte below 128, ten if negative. */
   public ByteWriter writeVarint(long value) {
     ensureCapacity(MAX_VARINT_BYTES);

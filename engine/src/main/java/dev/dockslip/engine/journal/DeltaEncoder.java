@@ -14,6 +14,7 @@ final class DeltaEncoder {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int TABLE_BITS = 10;
+  private static final int COMPLETE = -1;
 
   /** Most hunks are a few fields that keep their lengths, and need no hashing. */
   private static final int MAX_ALIGNED_SEARCH_BYTES = 128;
@@ -53,8 +54,74 @@ final class DeltaEncoder {
 
   /** Appends the delta of section {@code index} to {@code delta}. */
   void writeDelta(SectionedRow sourceRow, SectionedRow targetRow, int index, ByteWriter delta) {
-    Remainder source = getSection(sourceRow, index);
-    Remainder target = getSection(targetRow, index);
+    int sourceStart = sourceRow.endOffsets()[index - 1];
+    int sourceEnd = sourceRow.endOffsets()[index];
+    int targetStart = targetRow.endOffsets()[index - 1];
+    int targetEnd = targetRow.endOffsets()[index];
+    int length = sourceEnd - sourceStart;
+    int coveredLength = 0;
+    if (length == targetEnd - targetStart && Math.min(sourceEnd, targetEnd) >= Long.BYTES) {
+      coveredLength =
+          writeAlignedDelta(
+              sourceRow.bytes(), sourceEnd, targetRow.bytes(), targetEnd, length, delta);
+    }
+    if (coveredLength != COMPLETE) {
+      writeShiftedDelta(
+          new Remainder(sourceRow.bytes(), sourceStart + coveredLength, sourceEnd),
+          new Remainder(targetRow.bytes(), targetStart + coveredLength, targetEnd),
+          delta);
+    }
+  }
+
+  /**
+   * Compares the last {@code length} bytes before both ends in one pass over their words. Offsets
+   * are relative to those ends, and so negative.
+   *
+   * @return {@link #COMPLETE}, or the length up to the last written hunk, if the next one is so
+   *     long that its bytes may have shifted
+   */
+  private static int writeAlignedDelta(
+      byte[] source, int sourceEnd, byte[] target, int targetEnd, int length, ByteWriter delta) {
+    int hunkEnd = -length;
+    for (int offset = -length; offset < 0; offset += Long.BYTES) {
+      long difference = xorWords(source, sourceEnd, target, targetEnd, offset);
+      if (difference == 0) {
+        continue;
+      }
+      int hunkStart = offset + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+      long lastDifference;
+      do {
+        lastDifference = difference;
+        offset += Long.BYTES;
+        if (offset - hunkStart > MAX_ALIGNED_SEARCH_BYTES) {
+          return hunkEnd + length;
+        }
+        difference = offset < 0 ? xorWords(source, sourceEnd, target, targetEnd, offset) : 0;
+      } while (difference != 0);
+      delta.writeVarint(hunkStart - hunkEnd);
+      hunkEnd = offset - Long.numberOfLeadingZeros(lastDifference) / Byte.SIZE;
+      delta.writeVarint(hunkEnd - hunkStart).writeVarint(hunkEnd - hunkStart);
+      for (int next = hunkStart; next < hunkEnd; next += Long.BYTES) {
+        delta.writeHighBytes(
+            Long.reverseBytes(xorWords(source, sourceEnd, target, targetEnd, next)),
+            Math.min(Long.BYTES, hunkEnd - next));
+      }
+    }
+    delta.writeVarint(-hunkEnd).writeHighBytes(0, 2);
+    return COMPLETE;
+  }
+
+  /** Returns the difference at the negative {@code offset}, with zeros past the ends. */
+  private static long xorWords(
+      byte[] source, int sourceEnd, byte[] target, int targetEnd, int offset) {
+    int wordOffset = Math.min(offset, -Long.BYTES);
+    long difference =
+        (long) WORD.get(source, sourceEnd + wordOffset)
+            ^ (long) WORD.get(target, targetEnd + wordOffset);
+    return difference >>> (Byte.SIZE * (offset - wordOffset));
+  }
+
+  private void writeShiftedDelta(Remainder source, Remainder target, ByteWriter delta) {
     int equalLength = skipCommonPrefix(source, target);
     int suffixLength = trimCommonSuffix(source, target);
     while (source.getLength() > 0 || target.getLength() > 0) {
@@ -176,9 +243,5 @@ final class DeltaEncoder {
     source.end -= length;
     target.end -= length;
     return length;
-  }
-
-  private static Remainder getSection(SectionedRow row, int index) {
-    return new Remainder(row.bytes(), row.endOffsets()[index - 1], row.endOffsets()[index]);
   }
 }

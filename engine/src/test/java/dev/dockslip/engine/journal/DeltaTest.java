@@ -46,6 +46,32 @@ class DeltaTest {
   }
 
   @Test
+  void overwrittenRangesConvertAtEveryAlignment() {
+    for (int trial = 0; trial < 20_000; trial++) {
+      byte[] source = drawBytes(1 + random.nextInt(trial % 10 == 0 ? 600 : 40), 256);
+      byte[] target = source;
+      int maxDeltaBytes = 4;
+      for (int editCount = random.nextInt(4); editCount > 0; editCount--) {
+        int offset = random.nextInt(target.length);
+        int length = random.nextInt(Math.min(200, target.length - offset) + 1);
+        target = splice(target, offset, length, drawBytes(length, 256));
+        maxDeltaBytes += length + 2 * Long.BYTES + 6;
+      }
+
+      assertThat(encodeAndVerify(source, target)).hasSizeLessThanOrEqualTo(maxDeltaBytes);
+    }
+  }
+
+  @Test
+  void shiftIsFoundInARowThatKeepsItsLength() {
+    byte[] source = drawBytes(10_000, 256);
+    byte[] target = splice(source, 5, 4, drawBytes(4, 256));
+    target = splice(splice(target, 10_000, 0, drawBytes(20, 256)), 100, 20, new byte[0]);
+
+    assertThat(encodeAndVerify(source, target)).hasSizeLessThan(4 + 20 + 20 + 20);
+  }
+
+  @Test
   void equalBytesAreFoundAfterALargeInsertion() {
     byte[] source = drawBytes(500_000, 256);
     byte[] target = splice(splice(source, 499_990, 1, new byte[2]), 5, 0, drawBytes(100_000, 256));
