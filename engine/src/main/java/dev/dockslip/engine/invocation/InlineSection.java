@@ -63,6 +63,10 @@ final class InlineSection {
     setBytes(offset, source.getBuffer(), 0, source.getSize());
   }
 
+  void copyBytes(int offset, byte[] target, int targetOffset, int byteCount) {
+    System.arraycopy(bytes, start + offset, target, targetOffset, byteCount);
+  }
+
   /** Fills a range that {@link #resizeRange} has just made. */
   void setBytes(int offset, byte[] source, int sourceOffset, int byteCount) {
     System.arraycopy(source, sourceOffset, bytes, offset, byteCount);

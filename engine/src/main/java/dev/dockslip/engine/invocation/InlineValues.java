@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import org.jspecify.annotations.Nullable;
 import static dev.dockslip.engine.key.RowDictionary.NO_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,7 +13,7 @@ import java.util.List;
 
 /**
  * The value states in a key's main row. They stay encoded, like {@link InlineTimers}, and are
- * addressed by their offsets until the next edit.
+ * addressed by an {@link Entry} until the next edit.
  *
  * <pre>
  * values  = length:varint  value*
@@ -27,6 +28,21 @@ final class InlineValues {
     ORDERED_ROW,
     INLINE,
     POINT_ROW
+  }
+
+  /** The decoded header of a value. Only an inline one has a schema and content. */
+  record Entry(
+      int offset, int nameId, Location location, int schemaId, int contentOffset, int contentLength) {
+    private int getLength() {
+      return contentOffset + contentLength - offset;
+    }
+
+    private boolean hasHeader(int newNameId, Location newLocation, int newSchemaId, int newLength) {
+      return nameId == newNameId
+          && location == newLocation
+          && schemaId == newSchemaId
+          && contentLength == newLength;
+    }
   }
 
   static final Location[] LOCATIONS = Location.values();
@@ -54,7 +70,10 @@ final class InlineValues {
 
   int getCount() {
     int count = 0;
-    for (ByteReader reader = section.openReader(0); reader.hasRemaining(); skipValue(reader)) {
+    for (ByteReader reader = section.openReader(0); reader.hasRemaining(); skipContent(reader)) {
+      if (reader.readVarintAsInt() == NO_ID) {
+        reader.skip(reader.readVarintAsInt());
+      }
       count++;
     }
     return count;
@@ -69,90 +88,72 @@ final class InlineValues {
     return names;
   }
 
-  /** Returns the offset of value {@code name}, or -1. That value may predate {@code nameId}. */
-  int findOffset(String name, int nameId) {
+  /** Returns the entry of value {@code name}, or null. That value may predate {@code nameId}. */
+  @Nullable Entry findEntry(String name, int nameId) {
     for (ByteReader reader = section.openReader(0); reader.hasRemaining(); skipContent(reader)) {
       int offset = section.getOffset(reader);
       int storedId = reader.readVarintAsInt();
       if (storedId == NO_ID ? reader.skipBytesIfEqual(name.getBytes(UTF_8)) : storedId == nameId) {
-        return offset;
+        Location location = reader.readEnum(LOCATIONS);
+        int schemaId = location == Location.INLINE ? reader.readVarintAsInt() : NO_ID;
+        int length = location == Location.INLINE ? reader.readVarintAsInt() : 0;
+        int contentOffset = section.getOffset(reader);
+        reader.skip(length);
+        return new Entry(offset, storedId, location, schemaId, contentOffset, length);
       } else if (storedId == NO_ID) {
         reader.skip(reader.readVarintAsInt());
       }
     }
-    return -1;
+    return null;
   }
 
-  Location getLocation(int offset) {
-    return skipName(section.openReader(offset)).readEnum(LOCATIONS);
-  }
-
-  /** Returns the schema of the value at {@code offset}, or {@link RowDictionary#NO_ID}. */
-  int getSchemaId(int offset) {
-    ByteReader reader = skipName(section.openReader(offset));
-    return reader.readEnum(LOCATIONS) == Location.INLINE ? reader.readVarintAsInt() : NO_ID;
-  }
-
-  /** Returns the value at {@code offset}, which must be inline. */
-  byte[] copyValue(int offset, RowDictionary dictionary) {
-    ByteReader reader = skipName(section.openReader(offset));
-    reader.skip(1);
-    byte[] schema = dictionary.getSchema(reader.readVarintAsInt());
-    int length = reader.readVarintAsInt();
-    byte[] value = Arrays.copyOf(schema, schema.length + length);
-    System.arraycopy(reader.getBuffer(), reader.skip(length), value, schema.length, length);
+  /** Returns the value of {@code entry}, which must be inline. */
+  byte[] copyValue(Entry entry, RowDictionary dictionary) {
+    byte[] schema = dictionary.getSchema(entry.schemaId);
+    byte[] value = Arrays.copyOf(schema, schema.length + entry.contentLength);
+    section.copyBytes(entry.contentOffset, value, schema.length, entry.contentLength);
     return value;
   }
 
   /**
-   * Replaces the value at {@code replacedOffset}, or appends one if that is -1.
+   * Replaces the value of {@code replaced}, or appends one if that is null.
    *
    * @param value ignored unless {@code location} is inline. It starts with {@code schemaId}
    */
   void put(
-      int replacedOffset,
+      @Nullable Entry replaced,
       String name,
       int nameId,
       Location location,
       byte[] value,
       int schemaId,
       RowDictionary dictionary) {
-    ByteWriter header = new ByteWriter(HEADER_CAPACITY).writeVarint(nameId);
-    if (nameId == NO_ID) {
-      header.writeString(name);
+    int contentLength =
+        location == Location.INLINE ? value.length - dictionary.getSchema(schemaId).length : 0;
+    int contentOffset;
+    if (replaced != null && replaced.hasHeader(nameId, location, schemaId, contentLength)) {
+      contentOffset = replaced.contentOffset;
+      section.resizeRange(contentOffset, contentLength, contentLength);
+    } else {
+      ByteWriter header = new ByteWriter(HEADER_CAPACITY).writeVarint(nameId);
+      if (nameId == NO_ID) {
+        header.writeString(name);
+      }
+      header.writeEnum(location);
+      if (location == Location.INLINE) {
+        header.writeVarint(schemaId).writeVarint(contentLength);
+      }
+      int offset = replaced == null ? section.getLength() : replaced.offset;
+      section.resizeRange(
+          offset, replaced == null ? 0 : replaced.getLength(), header.getSize() + contentLength);
+      section.setBytes(offset, header.getBuffer(), 0, header.getSize());
+      contentOffset = offset + header.getSize();
     }
-    header.writeEnum(location);
-    int contentLength = 0;
-    if (location == Location.INLINE) {
-      contentLength = value.length - dictionary.getSchema(schemaId).length;
-      header.writeVarint(schemaId).writeVarint(contentLength);
-    }
-    int offset = replacedOffset < 0 ? section.getLength() : replacedOffset;
-    section.resizeRange(
-        offset, replacedOffset < 0 ? 0 : measureValue(offset), header.getSize() + contentLength);
-    section.setBytes(offset, header.getBuffer(), 0, header.getSize());
-    section.setBytes(offset + header.getSize(), value, value.length - contentLength, contentLength);
+    section.setBytes(contentOffset, value, value.length - contentLength, contentLength);
   }
 
-  void remove(int offset) {
-    section.resizeRange(offset, measureValue(offset), 0);
-  }
-
-  private int measureValue(int offset) {
-    ByteReader reader = section.openReader(offset);
-    skipValue(reader);
-    return section.getOffset(reader) - offset;
-  }
-
-  private static void skipValue(ByteReader reader) {
-    skipContent(skipName(reader));
-  }
-
-  private static ByteReader skipName(ByteReader reader) {
-    if (reader.readVarintAsInt() == NO_ID) {
-      reader.skip(reader.readVarintAsInt());
-    }
-    return reader;
+  void remove(Entry entry) {
+    section.resizeRange(entry.offset, entry.getLength(), 0);
   }
 
   /** Skips the location and the content. */

@@ -123,7 +123,7 @@ public final class KeyData {
       String name = reader.readString();
       Location location = reader.readEnum(InlineValues.LOCATIONS);
       putValue(
-          -1,
+          null,
           name,
           location,
           location == Location.INLINE ? reader.readBytes() : RowWriter.EMPTY_VALUE);
@@ -160,14 +160,14 @@ public final class KeyData {
     copy.firstOverflowTimer = firstOverflowTimer;
     listInlineTimers().forEach(copy::appendTimer);
     for (String name : getValueNames()) {
-      int offset = findValue(name);
-      Location location = values.getLocation(offset);
+      InlineValues.Entry entry = requireNonNull(findValue(name));
+      Location location = entry.location();
       copy.putValue(
-          -1,
+          null,
           name,
           location,
           location == Location.INLINE
-              ? values.copyValue(offset, dictionary)
+              ? values.copyValue(entry, dictionary)
               : RowWriter.EMPTY_VALUE);
     }
     return copy.encodeInlinePart();
@@ -241,26 +241,25 @@ public final class KeyData {
   /** Returns the keys of the point rows that hold single values. */
   public List<byte[]> listValueRowKeys() {
     return getValueNames().stream()
-        .filter(name -> values.getLocation(findValue(name)) == Location.POINT_ROW)
+        .filter(name -> requireNonNull(findValue(name)).location() == Location.POINT_ROW)
         .map(keyId::createValueRowKey)
         .toList();
   }
 
   public byte @Nullable [] getValue(String name) {
-    int offset = findValue(name);
-    if (offset < 0) {
+    InlineValues.Entry entry = findValue(name);
+    if (entry == null) {
       return null;
     }
-    Location location = values.getLocation(offset);
-    return location == Location.INLINE
-        ? values.copyValue(offset, dictionary)
-        : rows.get(createRowKey(name, location));
+    return entry.location() == Location.INLINE
+        ? values.copyValue(entry, dictionary)
+        : rows.get(createRowKey(name, entry.location()));
   }
 
   void setValue(String name, byte[] bytes) {
-    int offset = findValue(name);
-    if (offset >= 0) {
-      deleteRow(name, values.getLocation(offset));
+    InlineValues.Entry entry = findValue(name);
+    if (entry != null) {
+      deleteRow(name, entry.location());
     } else if (values.getCount() == Limits.MAX_VALUE_STATE_COUNT) {
       throw new IllegalArgumentException(
           "state '"
@@ -270,7 +269,7 @@ public final class KeyData {
               + " value states per key");
     }
     boolean isInline = bytes.length <= MAX_INLINE_VALUE_BYTES;
-    putValue(offset, name, isInline ? Location.INLINE : Location.POINT_ROW, bytes);
+    putValue(entry, name, isInline ? Location.INLINE : Location.POINT_ROW, bytes);
     if (!isInline) {
       rows.put(keyId.createValueRowKey(name), bytes);
     }
@@ -278,10 +277,10 @@ public final class KeyData {
   }
 
   void removeValue(String name) {
-    int offset = findValue(name);
-    if (offset >= 0) {
-      deleteRow(name, values.getLocation(offset));
-      values.remove(offset);
+    InlineValues.Entry entry = findValue(name);
+    if (entry != null) {
+      deleteRow(name, entry.location());
+      values.remove(entry);
       format3Bytes = null;
     }
   }
@@ -450,15 +449,15 @@ public final class KeyData {
     return timers;
   }
 
-  private int findValue(String name) {
-    return values.findOffset(name, dictionary.findNameId(name));
+  private InlineValues.@Nullable Entry findValue(String name) {
+    return values.findEntry(name, dictionary.findNameId(name));
   }
 
-  /** Replaces the value at {@code replacedOffset}, or appends one if that is -1. */
-  private void putValue(int replacedOffset, String name, Location location, byte[] bytes) {
+  /** Replaces the value of {@code replaced}, or appends one if that is null. */
+  private void putValue(InlineValues.@Nullable Entry replaced, String name, Location location, byte[] bytes) {
     int schemaId = NO_ID;
     if (location == Location.INLINE) {
-      schemaId = replacedOffset < 0 ? NO_ID : values.getSchemaId(replacedOffset);
+      schemaId = replaced == null ? NO_ID : replaced.schemaId();
       if (schemaId == NO_ID || !dictionary.hasSchema(bytes, schemaId)) {
         schemaId = dictionary.findSchemaId(bytes);
       }
@@ -466,8 +465,10 @@ public final class KeyData {
         addLiteral(getLiterals().values(), bytes);
       }
     }
+    int nameId =
+        replaced != null && replaced.nameId() != NO_ID ? replaced.nameId() : findWrittenNameId(name);
     values.put(
-        replacedOffset, name, findWrittenNameId(name), location, bytes, schemaId, dictionary);
+        replaced, name, nameId, location, bytes, schemaId, dictionary);
   }
 
   private int findWrittenNameId(String name) {
