@@ -1,6 +1,5 @@
 package dev.dockslip.engine.invocation;
 
-import org.jspecify.annotations.Nullable;
 import static dev.dockslip.engine.key.RowDictionary.NO_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value states in a key's main row. They stay encoded, like {@link InlineTimers}, and are
@@ -32,7 +32,12 @@ final class InlineValues {
 
   /** The decoded header of a value. Only an inline one has a schema and content. */
   record Entry(
-      int offset, int nameId, Location location, int schemaId, int contentOffset, int contentLength) {
+      int offset,
+      int nameId,
+      Location location,
+      int schemaId,
+      int contentOffset,
+      int contentLength) {
     private int getLength() {
       return contentOffset + contentLength - offset;
     }

@@ -454,7 +454,8 @@ public final class KeyData {
   }
 
   /** Replaces the value of {@code replaced}, or appends one if that is null. */
-  private void putValue(InlineValues.@Nullable Entry replaced, String name, Location location, byte[] bytes) {
+  private void putValue(
+      InlineValues.@Nullable Entry replaced, String name, Location location, byte[] bytes) {
     int schemaId = NO_ID;
     if (location == Location.INLINE) {
       schemaId = replaced == null ? NO_ID : replaced.schemaId();
@@ -466,9 +467,10 @@ public final class KeyData {
       }
     }
     int nameId =
-        replaced != null && replaced.nameId() != NO_ID ? replaced.nameId() : findWrittenNameId(name);
-    values.put(
-        replaced, name, nameId, location, bytes, schemaId, dictionary);
+        replaced != null && replaced.nameId() != NO_ID
+            ? replaced.nameId()
+            : findWrittenNameId(name);
+    values.put(replaced, name, nameId, location, bytes, schemaId, dictionary);
   }
 
   private int findWrittenNameId(String name) {
