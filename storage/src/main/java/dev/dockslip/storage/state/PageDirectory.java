@@ -76,13 +76,20 @@ final class PageDirectory {
     final List<T> children = new ArrayList<>();
     final List<byte[]> bounds = new ArrayList<>();
 
-    /** The first words of each bound, padded with zeros. */
+    /** What all bounds start with, such as a table, a day and a key type. */
+    private byte[] commonStart = {};
+
+    /** The words of each bound that follow {@link #commonStart}, padded with zeros. */
     private long[] prefixes = {};
 
     /** Returns the index of the last bound that is at most {@code key}, or -1. */
     int findFloorIndex(byte[] key) {
-      long firstWord = readWord(key, 0);
-      long secondWord = readWord(key, Long.BYTES);
+      int start = commonStart.length;
+      if (start > 0 && !RowKeys.startsWith(key, commonStart)) {
+        return RowKeys.ORDER.compare(key, commonStart) < 0 ? -1 : children.size() - 1;
+      }
+      long firstWord = readWord(key, start);
+      long secondWord = readWord(key, start + Long.BYTES);
       int low = 0;
       for (int end = children.size(); low < end; ) {
         int middle = (low + end) >>> 1;
@@ -120,8 +127,26 @@ final class PageDirectory {
 
     void setBound(int index, byte[] bound) {
       bounds.set(index, bound);
-      prefixes[index * PREFIX_WORD_COUNT] = readWord(bound, 0);
-      prefixes[index * PREFIX_WORD_COUNT + 1] = readWord(bound, Long.BYTES);
+      if (RowKeys.startsWith(bound, commonStart)) {
+        updatePrefix(index);
+      } else {
+        updateCommonStart();
+      }
+    }
+
+    private void updateCommonStart() {
+      byte[] first = bounds.getFirst();
+      int length = Arrays.mismatch(first, bounds.getLast());
+      commonStart = length < 0 ? first : Arrays.copyOf(first, length);
+      for (int index = 0; index < bounds.size(); index++) {
+        updatePrefix(index);
+      }
+    }
+
+    private void updatePrefix(int index) {
+      byte[] bound = bounds.get(index);
+      prefixes[index * PREFIX_WORD_COUNT] = readWord(bound, commonStart.length);
+      prefixes[index * PREFIX_WORD_COUNT + 1] = readWord(bound, commonStart.length + Long.BYTES);
     }
 
     /** Moves the upper half of the children to a new node, and returns it. */
@@ -133,6 +158,8 @@ final class PageDirectory {
       }
       children.subList(size / 2, size).clear();
       bounds.subList(size / 2, size).clear();
+      updateCommonStart();
+      upper.updateCommonStart();
       return upper;
     }
 
