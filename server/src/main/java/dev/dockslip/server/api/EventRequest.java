@@ -37,9 +37,17 @@ final class EventRequest implements BodyHandler {
 
   private record EventResult(Outcome.Status outcome, @Nullable Object reply) {}
 
+  /** The answer to most events. */
+  private static final ApiResponse PROCESSED_WITHOUT_REPLY =
+      ApiResponse.ofJson(new EventResult(Outcome.Status.PROCESSED, null));
+
+  private record Upload(ApiRequest request, ByteArrayOutputStream chunks) {}
+
   private final ApiContext context;
-  private final ApiRequest request;
-  private ByteArrayOutputStream chunks = new ByteArrayOutputStream(0);
+
+  /** Null once the body is complete, so that the collector need not copy a waiting event's head. */
+  private @Nullable Upload upload;
+
   private String key = "";
   private @Nullable String previousKey;
   private Duration maxWait = DEFAULT_WAIT;
@@ -49,18 +57,19 @@ final class EventRequest implements BodyHandler {
 
   EventRequest(ApiContext context, ApiRequest request) {
     this.context = context;
-    this.request = request;
+    upload = new Upload(request, new ByteArrayOutputStream(0));
   }
 
   @Override
   public void addChunk(ByteBuf chunk) {
-    chunks.writeBytes(ByteBufUtil.getBytes(chunk));
+    requireNonNull(upload).chunks().writeBytes(ByteBufUtil.getBytes(chunk));
   }
 
   @Override
   public void finishBody(LongSupplier stallNanos) {
-    byte[] body = chunks.toByteArray();
-    chunks = new ByteArrayOutputStream(0);
+    ApiRequest request = requireNonNull(upload).request();
+    byte[] body = upload.chunks().toByteArray();
+    upload = null;
     Submission submission =
         Submission.ofBytes(
                 context.getKeyType(request), request.getParameter("key"), readEvent(request, body))
@@ -97,7 +106,12 @@ final class EventRequest implements BodyHandler {
   }
 
   private static boolean isAscii(String text) {
-    return text.chars().allMatch(character -> character <= MAX_ASCII_CHARACTER);
+    for (int index = 0; index < text.length(); index++) {
+      if (text.charAt(index) > MAX_ASCII_CHARACTER) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Problem describeEncodingError(String header) {
@@ -167,9 +181,10 @@ final class EventRequest implements BodyHandler {
     byte[] reply = outcome.reply();
     return switch (outcome.status()) {
       case PROCESSED ->
-          ApiResponse.ofJson(
-              new EventResult(
-                  outcome.status(), reply == null ? null : PayloadJson.convertToJson(reply)));
+          reply == null
+              ? PROCESSED_WITHOUT_REPLY
+              : ApiResponse.ofJson(
+                  new EventResult(outcome.status(), PayloadJson.convertToJson(reply)));
       case ACCEPTED -> ApiResponse.ofJson(202, new EventResult(outcome.status(), null));
       case FAILED -> throw new Problem(ProblemType.EVENT_FAILED, requireNonNull(outcome.error()));
       case NOT_APPLIED ->

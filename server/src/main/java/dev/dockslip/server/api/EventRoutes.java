@@ -50,7 +50,8 @@ final class EventRoutes {
 
   private static Concurrency classifyEvent(ApiRequest request) {
     return new Concurrency.Write(
-        List.of(request.getParameter("type"), request.getParameter("key")),
+        request.getParameter("type"),
+        request.getParameter("key"),
         request.headers().contains(EventRequest.PREVIOUS_KEY_HEADER));
   }
 }

@@ -1,7 +1,5 @@
 package dev.dockslip.server.http;
 
-import java.util.List;
-
 /**
  * Which earlier requests of its connection a pipelined request may overlap. RFC 9112, section
  * 9.3.2, allows that for safe methods. Writes to different resources commute, and so may overlap
@@ -15,11 +13,11 @@ public sealed interface Concurrency {
   record Exclusive() implements Concurrency {}
 
   /**
-   * A request that changes only {@code resource}.
+   * A request that changes only one key.
    *
-   * @param namesPredecessor whether the request itself states its order among the resource's writes
+   * @param namesPredecessor whether the request itself states its order among the key's writes
    */
-  record Write(List<String> resource, boolean namesPredecessor) implements Concurrency {}
+  record Write(String keyType, String key, boolean namesPredecessor) implements Concurrency {}
 
   /** Events of any keys, whose positions state their order among the producer's other batches. */
   record Batch(String producer) implements Concurrency {}
@@ -31,7 +29,9 @@ public sealed interface Concurrency {
       case Batch batch -> batch.equals(earlier);
       case Write write ->
           earlier instanceof Write other
-              && (write.namesPredecessor() || !write.resource().equals(other.resource()));
+              && (write.namesPredecessor()
+                  || !write.key().equals(other.key())
+                  || !write.keyType().equals(other.keyType()));
     };
   }
 }

@@ -29,6 +29,10 @@ public final class ContentCodings {
 
   /** Returns the compression codings in the order in which the sender applied them. */
   public static List<String> listCodings(HttpHeaders headers) {
+    if (!headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+        && !headers.contains(HttpHeaderNames.TRANSFER_ENCODING)) {
+      return List.of();
+    }
     return Stream.of(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderNames.TRANSFER_ENCODING)
         .flatMap(name -> headers.getAll(name).stream())
         .flatMap(value -> LIST_SEPARATOR.splitAsStream(value.toLowerCase(Locale.ROOT)))

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.AsciiString;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** With this many unanswered requests, the connection is not read. */
   private static final int MAX_PIPELINED_COUNT = 256;
+
+  // The encoder copies an AsciiString at once, and a String by characters.
+  private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.of("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.of("nosniff");
 
   private final Channel channel;
   private final RouteTable routes;
@@ -246,8 +251,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static void setContentHeaders(HttpResponse response, String contentType) {
     response
         .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .set(
+            HttpHeaderNames.CONTENT_TYPE,
+            contentType.equals(Json.MEDIA_TYPE) ? HttpHeaderValues.APPLICATION_JSON : contentType)
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .set("x-content-type-options", "nosniff");
+        .set(CONTENT_TYPE_OPTIONS, NO_SNIFF);
   }
 }

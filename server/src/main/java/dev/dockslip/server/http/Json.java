@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.dockslip.api.codec.BoundedJsonFactory;
+import dev.dockslip.api.codec.JsonDocuments;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -73,8 +74,17 @@ public final class Json {
         : start;
   }
 
+  private static JsonParser skipValue(JsonParser parser) {
+    // Only this finds the end of a string.
+    parser.skipChildren().finishToken();
+    return parser;
+  }
+
   /** Returns why {@code bytes} are not exactly one JSON value, or null if they are. */
   public static @Nullable String findSyntaxError(byte[] bytes) {
+    if (JsonDocuments.tryRead(bytes, Json::skipValue) != null) {
+      return null;
+    }
     try (JsonParser parser = createParser(bytes)) {
       if (parser.nextToken() == null) {
         return "there is no value";

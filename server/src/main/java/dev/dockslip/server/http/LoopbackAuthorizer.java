@@ -15,13 +15,19 @@ import java.util.regex.Pattern;
 public final class LoopbackAuthorizer implements Authorizer {
   private static final Pattern HOST = Pattern.compile("(\\[[^]]+]|[^:]+)(:\\d+)?");
 
+  /** Spares most requests the parsing of their host. */
+  private volatile String lastLoopbackHost = "localhost";
+
   @Override
   public Runnable authorizeRequest(HttpHeaders headers, Role role) {
     String host = headers.get(HttpHeaderNames.HOST, "");
-    if (!isLoopbackHost(host)) {
-      throw new Problem(
-          ProblemType.FORBIDDEN,
-          "header Host is '" + host + "'; expected localhost or a loopback address");
+    if (!host.equals(lastLoopbackHost)) {
+      if (!isLoopbackHost(host)) {
+        throw new Problem(
+            ProblemType.FORBIDDEN,
+            "header Host is '" + host + "'; expected localhost or a loopback address");
+      }
+      lastLoopbackHost = host;
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     if (origin != null && !origin.equalsIgnoreCase("http://" + host)) {

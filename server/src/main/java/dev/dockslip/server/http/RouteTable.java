@@ -114,6 +114,9 @@ final class RouteTable {
 
   /** Refuses malformed UTF-8, because replacement characters would merge distinct keys. */
   private static String decodeComponent(String component) {
+    if (!needsDecoding(component)) {
+      return component;
+    }
     try {
       byte[] bytes = URLDecoder.decode(component, ISO_8859_1).getBytes(ISO_8859_1);
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
@@ -121,6 +124,16 @@ final class RouteTable {
       throw new IllegalArgumentException(
           "'" + component + "' is not percent-encoded UTF-8", exception);
     }
+  }
+
+  private static boolean needsDecoding(String component) {
+    for (int index = 0; index < component.length(); index++) {
+      char character = component.charAt(index);
+      if (character == '%' || character == '+' || character >= 0x80) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String checkMediaType(Route route, HttpRequest head) {

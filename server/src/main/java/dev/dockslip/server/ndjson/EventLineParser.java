@@ -2,6 +2,7 @@ package dev.dockslip.server.ndjson;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.api.codec.JsonDocuments;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.server.http.Json;
@@ -50,6 +51,8 @@ public final class EventLineParser {
         // Only the first line can have begun in an earlier chunk.
         if (start > 0 && isBlank(bytes, start, index)) {
           lineNumber = Math.incrementExact(lineNumber);
+        } else if (start > 0 && index - start <= MAX_LINE_BYTES) {
+          handleLine(Arrays.copyOfRange(bytes, start, index));
         } else {
           extendLine(bytes, start, index);
           finishLine();
@@ -84,12 +87,22 @@ public final class EventLineParser {
   }
 
   private void finishLine() {
-    // Files that were concatenated have a byte order mark on later lines too.
-    byte[] line = Json.removeByteOrderMark(openLine.toByteArray());
+    byte[] line = openLine.toByteArray();
     openLine.reset();
-    try (JsonParser parser = Json.createParser(line)) {
-      if (parser.nextToken() != null) {
-        acceptLine(parseLine(parser, line));
+    handleLine(line);
+  }
+
+  private void handleLine(byte[] markedLine) {
+    // Files that were concatenated have a byte order mark on later lines too.
+    byte[] line = Json.removeByteOrderMark(markedLine);
+    try {
+      Line parsed =
+          JsonDocuments.tryRead(line, parser -> parseLine(parser, line, /* checksEnd= */ false));
+      if (parsed == null) {
+        parsed = parseUnusualLine(line);
+      }
+      if (parsed != null) {
+        acceptLine(parsed);
       }
     } catch (JacksonException exception) {
       throw new InvalidLineException(
@@ -101,6 +114,13 @@ public final class EventLineParser {
           lineNumber, requireNonNull(exception.getMessage()), /* isTooLong= */ false);
     }
     lineNumber = Math.incrementExact(lineNumber);
+  }
+
+  /** Returns null for a blank line. Unlike the reused parser, this throws a line's error. */
+  private @Nullable Line parseUnusualLine(byte[] line) {
+    try (JsonParser parser = Json.createParser(line)) {
+      return parser.nextToken() == null ? null : parseLine(parser, line, /* checksEnd= */ true);
+    }
   }
 
   private void acceptLine(Line line) {
@@ -116,7 +136,7 @@ public final class EventLineParser {
     listener.accept(line);
   }
 
-  private Line parseLine(JsonParser parser, byte[] line) {
+  private Line parseLine(JsonParser parser, byte[] line, boolean checksEnd) {
     if (!parser.isExpectedStartObjectToken()) {
       throw new IllegalArgumentException("expected one JSON object on each line");
     }
@@ -143,7 +163,7 @@ public final class EventLineParser {
                     + "'; expected position or idempotency_key, key_type, key and event");
       }
     }
-    if (parser.nextToken() != null) {
+    if (checksEnd && parser.nextToken() != null) {
       throw new IllegalArgumentException(
           "the line has more than one JSON value; lines must end with LF or CRLF");
     }

@@ -52,7 +52,8 @@ class HttpConnectionTest {
                   .allowConcurrency(
                       request ->
                           new Concurrency.Write(
-                              List.of(request.getParameter("name")),
+                              "type",
+                              request.getParameter("name"),
                               request.headers().contains("Previous")))
                   .handleChunks(_ -> new DeferredHandler()),
               Route.post("/deferred", Role.ADMIN)
