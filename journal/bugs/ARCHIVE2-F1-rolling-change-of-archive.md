@@ -8,5 +8,5 @@
 - **Second fix:** the calls did not wait for that write, so an archive lacked it if none of its nodes followed that leader, as with one replica. In format 5, each answer to the barrier names its archive. If a round relies on several, the caller has one leader of each other archive store the indexes that it lacks, and waits for the confirmation (`ForeignIndexExchange`). It stops waiting once no leader uses that archive, and then needs a new round.
 - **Rejected for the second fix:** holding the calls while locations differ is shorter, but blocks them for the whole rolling restart, and for good if two nodes reach one store by different paths.
 - **Cost of the second fix:** three peer messages. While leaders' locations differ, each round writes up to one object per partition to each other archive.
-- **What remains:** A cluster that still has format 4 names no archive, so the tests wait for format 5. If all leaders already use the new archive, that one is complete, and only followers mark the old one, so restore from the new one.
+- **What remains:** A cluster that still has format 4 names no archive, because a node of `103c1311` cannot read the new messages. That is the expected failure. If all leaders already use the new archive, that one is complete, and only followers mark the old one, so restore from the new one.
 - **Tests:** `FirstBackupTest`: `callsStaySuspended*`, `callWaitsUntilTheOtherArchiveKnowsWhatItLacks` and `callStopsWaitingForAnArchiveThatNoLeaderUses`.

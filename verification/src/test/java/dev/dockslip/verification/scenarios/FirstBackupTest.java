@@ -11,6 +11,7 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -115,7 +116,18 @@ class FirstBackupTest extends ArchiveScenario {
 
   @Test
   void callsStaySuspendedIfALeaderWithoutFollowersHasUploadedToAnotherArchive() throws IOException {
-    changeArchiveOfOneUnreplicatedNode();
+    changeArchiveOfOneUnreplicatedNode(/* formatVersion= */ 5);
+    processEvent("key", "second hold");
+
+    assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
+        .as("calls resume")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "ARCHIVE2-F1", message = "calls resume.*to be false but was true")
+  void callsStaySuspendedIfALeaderOfFormat4HasUploadedToAnotherArchive() throws IOException {
+    changeArchiveOfOneUnreplicatedNode(/* formatVersion= */ 4);
     processEvent("key", "second hold");
 
     assertThat(RestorePlanner.previewPlan(getArchive(), RestoreTarget.LATEST).isComplete())
@@ -125,7 +137,7 @@ class FirstBackupTest extends ArchiveScenario {
 
   @Test
   void callWaitsUntilTheOtherArchiveKnowsWhatItLacks() throws IOException {
-    changeArchiveOfOneUnreplicatedNode();
+    changeArchiveOfOneUnreplicatedNode(/* formatVersion= */ 5);
     store.setUnavailablePrefix(getForeignIndexPrefix());
     var _ = submitEvent("key", "second hold");
     runFor(UPLOAD_DURATION.multipliedBy(2));
@@ -140,7 +152,7 @@ class FirstBackupTest extends ArchiveScenario {
 
   @Test
   void callStopsWaitingForAnArchiveThatNoLeaderUses() {
-    SimulatedNode changedNode = changeArchiveOfOneUnreplicatedNode();
+    SimulatedNode changedNode = changeArchiveOfOneUnreplicatedNode(/* formatVersion= */ 5);
     store.setUnavailablePrefix(getForeignIndexPrefix());
     var _ = submitEvent("key", "second hold");
     runFor(UPLOAD_DURATION.multipliedBy(2));
@@ -177,12 +189,12 @@ class FirstBackupTest extends ArchiveScenario {
   }
 
   /** Returns the node that leads the key's partition, and that has the new archive. */
-  private SimulatedNode changeArchiveOfOneUnreplicatedNode() {
+  private SimulatedNode changeArchiveOfOneUnreplicatedNode(int formatVersion) {
     foundingNodeCount = 2;
     partitionCount = 2;
     replicaCount = 1;
-    startCluster();
-    waitUntil("the cluster has format 5", () -> client.getPlacement().formatVersion() >= 5);
+    startClusterAtFormat(formatVersion);
+    waitUntil("the format is final", () -> client.getPlacement().formatVersion() == formatVersion);
     processEvent("key", "first hold");
     int ownerId = cluster.getPlacement().findPartition("key").replicas().getFirst();
     SimulatedNode owner = cluster.getNodes().get(ownerId - 1);
