@@ -37,6 +37,28 @@ A checkpoint also kept two objects for each row of its open segment, up to 262,0
 
 The ring holds the log's padding too, so a nearly idle node has fewer entries in it than before. An entry that is read from it costs a copy.
 
+## The pause goal made pauses more frequent
+
+What survives is mostly a fixed amount: requests in flight, and recent entries and emits. On busy cores, copying it takes over 20 ms, so G1 shrank the young generation to its minimum, which shortened nothing.
+Each node of one saturated cluster had another goal, with 1 million keys and heaps of 1,120 MiB on three cores, for 40 s:
+
+| `MaxGCPauseMillis` | eden, MiB | pauses | median; 90th percentile, ms | stopped in all, s | full collections in the preload |
+| --- | --- | --- | --- | --- | --- |
+| 20, as before | 56 | 104 | 51; 96 | 5.8 | 0 |
+| **50** | 219 | 32 | 58; 85 | 1.9 | 0 |
+| 100 | 268 | 26 | 55; 103 | 1.6 | 2 |
+
+With such a heap, one node of three had a full collection in one of two other runs with the old goal, and in one other run with the new one.
+
+These are single verified runs on an **idle machine**, with 500,000 keys and heaps of 4 GiB on eight cores. Each cell has 10 s of saturation, and then 10 s at 300,000 events/s, over three nodes:
+
+| build | collector's threads, µs per event | pauses | median, ms | stopped in all, ms | p99 at 300,000/s, ms |
+| --- | --- | --- | --- | --- | --- |
+| Before this entry's changes | 0.50; 0.53 | 28; 28 | 20; 23 | 634; 661 | 1,014, in a wave of checkpoints |
+| With them, but for the goal and pacing | 0.21; 0.21 | 29; 33 | 22; 13 | 637; 422 | 75 |
+| **And a goal of 50 ms** | 0.23; 0.19 | 27; 23 | 20; 13 | 516; 287 | 81 |
+| Three collector threads instead, and the old goal | 0.28; 0.18 | 52; 34 | 22; 10 | 1,159; 368 | 69 |
+
 ## Checkpoints came in waves
 
 A partition is asked for a checkpoint once the log has grown by `log.max-replay` since its last one, so it keeps its phase. A bulk load checkpoints every few seconds, and leaves all phases together.
@@ -85,6 +107,17 @@ and wrote 92 to 98 bytes per record instead of 86 to 89. **That is a trade of ab
 | [Slotted pages](../experiments/storage-costs/README.md) of ordered rows, with four key bytes in each slot, and no search of a directory with one page | Applying took 1,143, 782 and 1,098 ns against 1,162, 794 and 1,111. We had blamed the moved bytes and the search's cache misses, but a change of a table with one page takes 400 ns in both designs |
 | Time slices of 0.1 ms for the collector's threads (`sched_setattr`), which Linux lets preempt others on waking | Median pauses of 19.9 ms against 18.4, in six alternating windows each of the small cluster |
 | The same for event loops, log and service threads; and with `SCHED_BATCH` for checkpoints and compilers | The log's threads waited a sixth less for a core, and workers a third more. Median windows had a p99 of 74 and 74 ms, against 64 and 100 for the two variants above |
+| A first loop that touches only the first cache line of each prefetched row | Applying took 484, 562 and 807 ns against 484, 569 and 827 |
+
+We also suspected that new objects evict everything else from the CPU's caches and the TLB. On `experiments/leader-path`, in 200 alternating turns, a second default took 0.99 of the first one's time:
+
+| option | time |
+| --- | --- |
+| Allocation prefetches with `prefetchw` instead of `prefetchnta`; and twice as far | 1.01; 1.00 |
+| No allocation prefetches | 1.01 |
+| No transparent huge pages | 1.02 |
+| `-XX:+UseFastStosb` | 0.99 |
+| The parallel collector, for its cheaper barriers | 0.97. It collects the old generation in one pause |
 
 | not built | reason |
 | --- | --- |
