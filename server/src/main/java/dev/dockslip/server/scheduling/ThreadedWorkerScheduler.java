@@ -39,7 +39,7 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("worker-", 0).daemon().factory());
 
-  private final RunQueue<Partition> runQueue = new RunQueue<>();
+  private final RunQueue<Partition> runQueue;
   private final SlowRunPredictor predictor = new SlowRunPredictor();
   private final int threadCount;
   private final Watchdog watchdog;
@@ -53,10 +53,11 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
     this.fatalErrorHandler = fatalErrorHandler;
     this.threadCount = threadCount;
     watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
+    runQueue = new RunQueue<>(System::nanoTime, watchdog::resumeTicks);
     blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
     cpuBoundPool = createPool(Resource.CORES, Math.max(1, threadCount / 2));
     suspectPool = createPool(Resource.THREADS, 1);
-    startThread(watchdog::inspectUntilInterrupted);
+    startThread(() -> watchdog.inspectUntilInterrupted(runQueue::wakeForWaitingTask));
     for (int index = 0; index < threadCount; index++) {
       startThread(() -> drivePartitions(runQueue.take(null)));
     }
@@ -128,11 +129,12 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   private void drivePartitions(@Nullable Partition firstPartition) {
     Partition partition = firstPartition;
     while (partition != null && partition.runBatch()) {
+      runQueue.finishTask(partition);
       partition = runQueue.take(partition.tryBecomeIdle() ? null : partition);
     }
   }
 
-  private final class Partition implements RunMonitor.Listener {
+  private final class Partition extends RunQueue.Task implements RunMonitor.Listener {
     private final PartitionWorker worker;
     private final AtomicInteger state = new AtomicInteger();
 

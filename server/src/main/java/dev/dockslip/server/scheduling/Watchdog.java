@@ -67,11 +67,12 @@ final class Watchdog {
     return lease;
   }
 
-  /** The body of the watchdog's thread. */
-  void inspectUntilInterrupted() {
+  /** The body of the watchdog's thread, which also runs {@code tickListener} in each tick. */
+  void inspectUntilInterrupted(Runnable tickListener) {
     while (!Thread.currentThread().isInterrupted()) {
       wasUsedSinceTick = false;
       LockSupport.parkNanos(this, TICK_NANOS);
+      tickListener.run();
       boolean mayReport = monitors.size() <= maxThreadCount;
       monitors.forEach(monitor -> inspectMonitor(monitor, mayReport));
       abandonedMonitors.removeIf(RunMonitor::interruptIfTimedOut);
@@ -103,7 +104,8 @@ final class Watchdog {
     }
   }
 
-  private void resumeTicks() {
+  /** Causes at least one more tick. */
+  void resumeTicks() {
     wasUsedSinceTick = true;
     LockSupport.unpark(parkedThread);
   }
