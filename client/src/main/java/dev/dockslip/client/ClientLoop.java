@@ -103,7 +103,7 @@ final class ClientLoop {
     flushActions.remove(action);
   }
 
-  /** Sends the requests that wait in any {@link WriteCoalescer}. */
+  /** Sends the requests that wait in any {@link ScheduledWriter}. */
   void flushWrites() {
     if (!flushActions.isEmpty()) {
       List.copyOf(flushActions).forEach(Runnable::run);

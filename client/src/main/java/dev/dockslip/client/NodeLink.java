@@ -54,7 +54,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     default void onDisconnect(NodeLink link) {}
   }
 
-  private record PendingRequest(Request request, Consumer<Response> callback) {}
+  /** {@code isCoalesced} is whether the {@link WriteCoalescer} counts it as unanswered. */
+  private record PendingRequest(
+      Request request, boolean isCoalesced, Consumer<Response> callback) {}
 
   private final ClientLoop loop;
   private final Network network;
@@ -65,6 +67,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
   private @Nullable Connection connection;
   private @Nullable WriteCoalescer writes;
+  private @Nullable ScheduledWriter scheduledWriter;
   private boolean ready;
   private boolean hasFailed;
   private boolean metadataRequested;
@@ -104,7 +107,9 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     if (connection == null) {
       silentTicks = 0;
       connection = network.connect(address, this);
-      writes = new WriteCoalescer(loop, connection, request -> send(request, this::handleSchedule));
+      writes = new WriteCoalescer(loop, connection);
+      scheduledWriter =
+          new ScheduledWriter(loop, writes::sendNow, poll -> send(poll, this::handleSchedule));
       requestMetadata();
     }
   }
@@ -145,10 +150,17 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
   /** If {@code mayWait}, sends {@code request} with the next write of the node's schedule. */
   void send(Request request, boolean mayWait, Consumer<Response> callback) {
-    pendingRequests.put(++lastRequestId, new PendingRequest(request, callback));
+    boolean isScheduled = mayWait && getScheduledWriter().pollSchedule();
+    boolean isCoalesced = !isScheduled && request instanceof Request.Produce;
+    pendingRequests.put(++lastRequestId, new PendingRequest(request, isCoalesced, callback));
     byte[] frame = FrameCodec.encode(new Frame(lastRequestId, request));
-    if (mayWait) {
-      getWrites().sendOnSchedule(frame);
+    if (isScheduled) {
+      getScheduledWriter().sendFrame(frame);
+      return;
+    }
+    getScheduledWriter().flushFrames();
+    if (isCoalesced) {
+      getWrites().sendBatch(frame);
     } else {
       getWrites().sendNow(frame);
     }
@@ -157,18 +169,20 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   /** Takes in a format that the node of the current connection supports. */
   void recordFormatVersion(int formatVersion) {
     if (formatVersion >= Request.GetWriteSchedule.MIN_FORMAT_VERSION) {
-      getWrites().enableSchedule();
+      getScheduledWriter().enableSchedule();
     }
   }
 
   /** Forgets the unanswered requests to {@code partition}, so that late answers are ignored. */
   void abandonRequests(int partition) {
-    pendingRequests
-        .values()
-        .removeIf(
-            pending ->
-                pending.request() instanceof Request.ToPartition request
-                    && request.partition() == partition);
+    for (var requests = pendingRequests.values().iterator(); requests.hasNext(); ) {
+      PendingRequest pending = requests.next();
+      if (pending.request() instanceof Request.ToPartition request
+          && request.partition() == partition) {
+        requests.remove();
+        endRequest(pending);
+      }
+    }
   }
 
   /** Asks for metadata, unless there is no connection or such a request is unanswered. */
@@ -222,6 +236,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     } else if (frame.requestId() != Frame.NOTIFICATION_ID) {
       PendingRequest pending = pendingRequests.remove(frame.requestId());
       if (pending != null) {
+        endRequest(pending);
         pending.callback().accept(response);
       }
     } else if (response instanceof Response.Failure failure) {
@@ -273,9 +288,19 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     return requireNonNull(writes, "link has no connection");
   }
 
+  private ScheduledWriter getScheduledWriter() {
+    return requireNonNull(scheduledWriter, "link has no connection");
+  }
+
+  private void endRequest(PendingRequest pending) {
+    if (pending.isCoalesced()) {
+      getWrites().onBatchEnded();
+    }
+  }
+
   private void handleSchedule(Response response) {
     if (response instanceof Response.WriteSchedule schedule) {
-      getWrites().setSchedule(schedule);
+      getScheduledWriter().setSchedule(schedule);
     }
   }
 
@@ -326,11 +351,13 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
 
   private void dropConnection() {
     if (connection != null) {
+      getScheduledWriter().flushFrames();
       getWrites().flushFrames();
       connection.close();
     }
     connection = null;
     writes = null;
+    scheduledWriter = null;
     ready = false;
     metadataRequested = false;
     pendingRequests.clear();

@@ -424,9 +424,14 @@ final class PartitionSender implements Route.Observer {
                 : PositionToken.NONE);
     long sendTimeNanos = lastSendTimeNanos;
     int unansweredCount = ledger.countUnansweredInputs();
+    boolean mayWait =
+        !loop.getClosedLoopDetector().pollClosedLoop(sendTimeNanos) && !session.isFlushing();
+    if (!mayWait) {
+      loop.flushWrites();
+    }
     route.send(
         request,
-        /* mayWait= */ true,
+        mayWait,
         response -> {
           if (response instanceof Response.Produced produced
               && !batch.isQuery()
@@ -436,9 +441,6 @@ final class PartitionSender implements Route.Observer {
           }
           handleResponse(batch, request, previousAccepted, response);
         });
-    if (loop.getClosedLoopDetector().pollClosedLoop(sendTimeNanos) || session.isFlushing()) {
-      loop.flushWrites();
-    }
   }
 
   private void handleResponse(

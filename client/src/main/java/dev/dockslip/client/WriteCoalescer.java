@@ -1,109 +1,100 @@
 package dev.dockslip.client;
 
-import dev.dockslip.protocol.message.Request;
-import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.FrameBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
- * Gathers the requests for one node into the writes of that node's {@link Response.WriteSchedule}.
- * Without it, each event of a large cluster has packets of its own. Frames keep their order. See
- * journal/write-schedule.md.
+ * Gathers the batches of all producers for one node into few writes, where no {@link
+ * ScheduledWriter} does: on a node with few clients, and in a closed loop.
+ *
+ * <p>Batches wait until they are a fixed share of the unanswered ones. By Little's law, that takes
+ * the same share of the response time. A fast node or a light load adds no delay. Frames keep their
+ * order. See journal/million-events.md.
  */
 final class WriteCoalescer {
-  /** While requests may wait, the node is asked for its schedule at least this often. */
-  static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** The load that an older schedule was made for may have ended. */
-  static final long SCHEDULE_LIFETIME_NANOS = 2 * POLL_INTERVAL_NANOS;
+  /** With fewer unanswered batches, the delay would slow callers that await each outcome. */
+  static final int MIN_UNANSWERED_COUNT = 16;
+
+  /** With faster answers, the delay is noticeable and saves nothing (journal/replica-costs.md). */
+  static final long MIN_RESPONSE_NANOS = 3 * MAX_DELAY_NANOS;
+
+  static final int WRITES_PER_RESPONSE_TIME = 4;
 
   private final ClientLoop loop;
-  private final FrameBuffer buffer;
-  private final Consumer<Request.GetWriteSchedule> pollSender;
-  private final Runnable flushAction = this::flushFrames;
-  private Response.WriteSchedule schedule = new Response.WriteSchedule(0, 0);
-  private long scheduleArrivalNanos;
-  private long lastPollNanos;
-  private long lastScheduledWriteNanos;
-  private boolean isEnabled;
-  private boolean isWriteScheduled;
+  private final Connection connection;
+  private final FrameBuffer waitingFrames;
+  private long flushCount;
 
-  /** {@code pollSender} must call {@link #sendNow}, and pass the answer to {@link #setSchedule}. */
-  WriteCoalescer(
-      ClientLoop loop, Connection connection, Consumer<Request.GetWriteSchedule> pollSender) {
+  /** Includes the waiting batches. */
+  private int unansweredCount;
+
+  /** How long the node last took to answer as many batches as were unanswered. */
+  private long responseNanos;
+
+  private long sampleStartNanos;
+
+  /** The answers that end the current sample of {@link #responseNanos}. */
+  private int remainingSampleCount;
+
+  WriteCoalescer(ClientLoop loop, Connection connection) {
     this.loop = loop;
-    this.pollSender = pollSender;
-    buffer = new FrameBuffer(connection::send);
-    lastPollNanos = loop.getNanoTime();
-    lastScheduledWriteNanos = lastPollNanos;
+    this.connection = connection;
+    waitingFrames = new FrameBuffer(connection::send);
   }
 
-  /** Declares that the node knows {@link Request.GetWriteSchedule}. */
-  void enableSchedule() {
-    isEnabled = true;
-  }
-
-  void setSchedule(Response.WriteSchedule newSchedule) {
-    schedule = newSchedule;
-    scheduleArrivalNanos = loop.getNanoTime();
-  }
-
-  /** Sends {@code frame} together with the waiting ones. */
+  /** Sends a request that is not a batch, together with the waiting ones. */
   void sendNow(byte[] frame) {
-    buffer.addFrame(frame);
     flushFrames();
+    connection.send(frame);
   }
 
-  /** Sends {@code frame} with the next write, which is within one and a half intervals. */
-  void sendOnSchedule(byte[] frame) {
-    long nowNanos = loop.getNanoTime();
-    if (buffer.isEmpty() && hasInterval(nowNanos)) {
-      loop.addFlushAction(flushAction);
-      scheduleWrite(nowNanos);
+  void sendBatch(byte[] frame) {
+    waitingFrames.addFrame(frame);
+    if (++unansweredCount == 1) {
+      startSample();
     }
-    buffer.addFrame(frame);
-    if (!hasInterval(nowNanos) || buffer.isFull()) {
-      flushFrames();
+    flushIfDue();
+    if (waitingFrames.getFrameCount() == 1) {
+      long expectedCount = flushCount;
+      loop.schedule(
+          MAX_DELAY_NANOS,
+          () -> {
+            if (flushCount == expectedCount) {
+              flushFrames();
+            }
+          });
     }
-    if (isEnabled && nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS) {
-      sendPoll(/* endsScheduledWrite= */ false);
+  }
+
+  /** Reports that a batch was answered or abandoned. */
+  void onBatchEnded() {
+    unansweredCount--;
+    if (--remainingSampleCount == 0) {
+      responseNanos = loop.getNanoTime() - sampleStartNanos;
+      startSample();
     }
+    flushIfDue();
   }
 
   void flushFrames() {
-    loop.removeFlushAction(flushAction);
-    buffer.flushFrames();
+    waitingFrames.flushFrames();
+    flushCount++;
   }
 
-  private boolean hasInterval(long nowNanos) {
-    return schedule.intervalNanos() > 0
-        && nowNanos - scheduleArrivalNanos < SCHEDULE_LIFETIME_NANOS;
+  private void startSample() {
+    sampleStartNanos = loop.getNanoTime();
+    remainingSampleCount = unansweredCount;
   }
 
-  private void scheduleWrite(long nowNanos) {
-    if (isWriteScheduled) {
-      return;
+  private void flushIfDue() {
+    if (unansweredCount < MIN_UNANSWERED_COUNT
+        || responseNanos < MIN_RESPONSE_NANOS
+        || waitingFrames.getFrameCount() * WRITES_PER_RESPONSE_TIME >= unansweredCount
+        || waitingFrames.isFull()) {
+      flushFrames();
     }
-    isWriteScheduled = true;
-    long intervalNanos = schedule.intervalNanos();
-    long delayNanos = Math.floorMod(schedule.writeNanos() - nowNanos, intervalNanos);
-    // Each answer shifts the times a little, which must not repeat the latest write.
-    boolean isRepeat = nowNanos + delayNanos - lastScheduledWriteNanos < intervalNanos / 2;
-    loop.schedule(isRepeat ? delayNanos + intervalNanos : delayNanos, this::runScheduledWrite);
-  }
-
-  private void runScheduledWrite() {
-    isWriteScheduled = false;
-    if (!buffer.isEmpty()) {
-      lastScheduledWriteNanos = loop.getNanoTime();
-      sendPoll(/* endsScheduledWrite= */ true);
-    }
-  }
-
-  private void sendPoll(boolean endsScheduledWrite) {
-    lastPollNanos = loop.getNanoTime();
-    pollSender.accept(new Request.GetWriteSchedule(lastPollNanos, endsScheduledWrite));
   }
 }

@@ -22,6 +22,10 @@ public final class FrameBuffer {
     byteCount += frame.length;
   }
 
+  public int getFrameCount() {
+    return frames.size();
+  }
+
   public boolean isEmpty() {
     return frames.isEmpty();
   }
