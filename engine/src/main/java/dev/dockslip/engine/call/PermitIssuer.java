@@ -71,13 +71,17 @@ final class PermitIssuer {
     if (!refillTokens(nowNanos)) {
       return;
     }
+    // A grant ends its demand, so the backlog's single grant must include what live calls leave.
     if (!backlogDemands.isEmpty()) {
       backlogCredit += (long) tokens;
-      issuePermits(backlogDemands, backlogCredit / ServiceQueue.BACKLOG_TURN_INTERVAL);
+      long liveCount =
+          liveDemands.values().stream().mapToLong(waiting -> waiting.demand().permitCount()).sum();
+      issuePermits(
+          backlogDemands,
+          Math.max(backlogCredit / ServiceQueue.BACKLOG_TURN_INTERVAL, (long) tokens - liveCount));
       backlogCredit %= ServiceQueue.BACKLOG_TURN_INTERVAL;
     }
     issuePermits(liveDemands, (long) tokens);
-    issuePermits(backlogDemands, (long) tokens);
   }
 
   /** Returns false if this node may not issue now. */
