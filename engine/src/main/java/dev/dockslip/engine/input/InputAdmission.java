@@ -29,19 +29,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the inputs of producers' batches one at a time, in arrival order. A producer's position
- * advances in the same log entry that holds the input, so a position identifies duplicates.
+ * advances in the same log entry that holds the input, so a position identifies duplicates. Only
+ * {@link LightRequests} overtake others.
  */
 public final class InputAdmission {
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
-  private record QueuedRequest(
+  record QueuedRequest(
       Caller caller,
       Request request,
       long arrivalNanos,
       long pacingNanos,
       int byteCount,
       CreditIssuer.Sender sender,
+      long senderRequestIndex,
+      QueuedArrivals.Arrival arrival,
       List<KeyId> keyIds,
       KeyLoader.Batch keyBatch) {}
+
+  private record SuspendedBatch(
+      ProducerRow producer, List<Input> inputs, int inputIndex, int newInputCount) {}
 
   private final LeaderContext context;
   private final ProducerTable producers;
@@ -52,11 +58,18 @@ public final class InputAdmission {
   private final InboxQuota inboxQuota;
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private final LightRequests lightRequests;
   private final QueuedArrivals arrivals;
   private final CreditIssuer credits;
   private final BatchResponses responses;
   private final ErasedInputs erasedInputs;
   private long queuedBytes;
+
+  /** The oldest request's progress, while light ones interrupt it. */
+  private @Nullable SuspendedBatch suspendedBatch;
+
+  /** Whether the head of the queue has overtaken other requests. */
+  private boolean isHeadOvertaking;
 
   /** How many of the next inputs have their rows in the CPU cache. */
   private int prefetchedKeyCount;
@@ -87,6 +100,7 @@ public final class InputAdmission {
     this.inboxQuota = inboxQuota;
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
+    lightRequests = new LightRequests(queue, arrivals);
     responses = new BatchResponses(context);
     erasedInputs = ErasedInputs.load(context.journal());
     credits =
@@ -96,19 +110,18 @@ public final class InputAdmission {
   public void enqueueRequest(Caller caller, Request request, long arrivalNanos, int byteCount) {
     CreditIssuer.Sender sender = credits.getSender(caller.session(), getProducerName(request));
     long waitNanos = queue.isEmpty() ? 0 : arrivalNanos - queue.element().arrivalNanos();
-    boolean isPaced =
-        context.host().isInputPaced()
-            && !caller.session().isPeer()
+    boolean isClientInput =
+        !caller.session().isPeer()
             && (request instanceof Request.Produce || request instanceof Request.SubmitEvent);
+    boolean isPaced = isClientInput && context.host().isInputPaced();
     if (credits.isOverCredit(sender, waitNanos, isPaced)) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "partition %d receives events faster than it runs them, and its queue holds %d requests"
               .formatted(context.partition(), queue.size()));
     }
-    credits.addRequest(sender);
     List<KeyId> keyIds = requestKeys(request);
-    queue.add(
+    QueuedRequest queued =
         new QueuedRequest(
             caller,
             request,
@@ -116,12 +129,17 @@ public final class InputAdmission {
             isPaced ? CreditIssuer.PACING_NANOS : 0,
             byteCount,
             sender,
+            credits.addRequest(sender, keyIds.size()),
+            arrivals.addRequest(
+                context.clock().getTimeAt(arrivalNanos),
+                keyIds,
+                index -> isDuplicate(caller, request, index)),
             keyIds,
-            keyLoader.getOpenBatch()));
-    arrivals.addRequest(
-        context.clock().getTimeAt(arrivalNanos),
-        keyIds,
-        index -> isDuplicate(caller, request, index));
+            keyLoader.getOpenBatch());
+    queue.add(queued);
+    if (isClientInput && !isPaced && credits.isLight(sender, keyIds.size())) {
+      lightRequests.addRequest(queued);
+    }
     queuedBytes += byteCount;
   }
 
@@ -161,6 +179,9 @@ public final class InputAdmission {
     if (!hasWork()) {
       return null;
     }
+    if (!isHeadOvertaking) {
+      selectNextRequest();
+    }
     QueuedRequest head = queue.element();
     if (head.request() instanceof Request.SubmitEvent submission) {
       responses.flush();
@@ -179,7 +200,7 @@ public final class InputAdmission {
     }
     KeyId keyId = head.keyIds().get(inputIndex);
     Input input = inputs.get(inputIndex++);
-    arrivals.removeOldestInput();
+    arrivals.removeNextInput(head.arrival());
     Request.Produce batch = (Request.Produce) head.request();
     if (input.position() <= producer.getUsedPosition(batch)) {
       boolean isQuery = input.position() <= batch.previousPosition();
@@ -223,6 +244,44 @@ public final class InputAdmission {
     responses.flush();
     if (producer != null && context.journal().hasOpenEntry()) {
       producers.markAdvanced(producer);
+    }
+  }
+
+  /** Moves a light request to the head of the queue, or else resumes the oldest request. */
+  private void selectNextRequest() {
+    QueuedRequest oldest = queue.element();
+    QueuedRequest light =
+        producers.hasRefusalInBatch()
+            ? null
+            : lightRequests.pollOvertakingRequest(oldest, context.clock().getNanoTime());
+    if (light != null) {
+      if (producer != null) {
+        suspendedBatch = new SuspendedBatch(producer, inputs, inputIndex, newInputCount);
+        producers.suspendBatch(producer);
+        producer = null;
+      }
+      credits.chargeTime(oldest.sender(), oldest.arrivalNanos(), context.host().getNanoTime());
+      moveToHead(light);
+      return;
+    }
+    lightRequests.countInOrderStep();
+    if (suspendedBatch != null) {
+      producer = suspendedBatch.producer();
+      inputs = suspendedBatch.inputs();
+      inputIndex = suspendedBatch.inputIndex();
+      newInputCount = suspendedBatch.newInputCount();
+      suspendedBatch = null;
+      producers.resumeBatch();
+    }
+  }
+
+  private void moveToHead(QueuedRequest request) {
+    for (Iterator<QueuedRequest> requests = queue.descendingIterator(); !isHeadOvertaking; ) {
+      if (requests.next().arrival().equals(request.arrival())) {
+        requests.remove();
+        queue.addFirst(request);
+        isHeadOvertaking = true;
+      }
     }
   }
 
@@ -379,7 +438,7 @@ public final class InputAdmission {
   /** Removes a request that had {@code inputCount} new inputs, and returns its sender's credit. */
   private Credit removeHead(int inputCount) {
     QueuedRequest head = queue.remove();
-    arrivals.removeOldestRequest();
+    arrivals.removeRequest(head.arrival());
     queuedBytes -= head.byteCount();
     Credit credit =
         credits.finishRequest(
@@ -387,7 +446,9 @@ public final class InputAdmission {
             head.arrivalNanos() + head.pacingNanos(),
             context.host().getNanoTime(),
             inputCount,
-            head.byteCount());
+            head.byteCount(),
+            /* isOldest= */ !isHeadOvertaking);
+    isHeadOvertaking = false;
     // Credit keeps the queue of a saturated partition around the target.
     if (credit.queueNanos() > credit.targetQueueNanos() / 2) {
       context.host().recordSaturation();

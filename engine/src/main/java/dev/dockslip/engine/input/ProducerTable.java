@@ -77,6 +77,8 @@ public final class ProducerTable implements InputOutcomes {
   /** The producer of the batch in progress, which is neither evicted nor expired. */
   private @Nullable ProducerRow batchProducer;
 
+  private @Nullable ProducerRow suspendedProducer;
+
   /** The keys that have refused an input of that batch. */
   private final Set<KeyId> refusingKeys = new HashSet<>();
 
@@ -266,6 +268,21 @@ public final class ProducerTable implements InputOutcomes {
     }
   }
 
+  /** Lets other producers' batches run until {@link #resumeBatch}. None was refused in this one. */
+  void suspendBatch(ProducerRow producer) {
+    endBatch(producer);
+    suspendedProducer = producer;
+  }
+
+  void resumeBatch() {
+    batchProducer = suspendedProducer;
+    suspendedProducer = null;
+  }
+
+  boolean hasRefusalInBatch() {
+    return !refusingKeys.isEmpty();
+  }
+
   /**
    * Adds the outcome of an input with a used position to the batch's results: the current one, if
    * the position is known to hold the same event.
@@ -417,7 +434,7 @@ public final class ProducerTable implements InputOutcomes {
     ProducerRow producer = updated != null ? updated : cache.getOrDefault(stored.id, stored);
     if (!producer.isEphemeral
         || producer.lastRequestTime >= context.clock().getTime() - EPHEMERAL_LIFETIME_MILLIS
-        || producer.equals(batchProducer)) {
+        || hasOpenBatch(producer)) {
       scheduleResultDeletion(producer);
       return false;
     }
@@ -437,6 +454,10 @@ public final class ProducerTable implements InputOutcomes {
     journal.delete(createProducerKey(producer.id));
     results.deleteAllResults(producer);
     return true;
+  }
+
+  private boolean hasOpenBatch(ProducerRow producer) {
+    return producer.equals(batchProducer) || producer.equals(suspendedProducer);
   }
 
   /** Keeps an input from overtaking a refused one before the producer could react to that. */
@@ -538,7 +559,7 @@ public final class ProducerTable implements InputOutcomes {
         cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);
       } else {
         ProducerRow oldest = oldestFirst.next();
-        if (!oldest.equals(batchProducer)) {
+        if (!hasOpenBatch(oldest)) {
           oldest.isCached = false;
           oldestFirst.remove();
           cacheMemory.releaseBytes(CACHED_PRODUCER_BYTES);

@@ -9,10 +9,13 @@ import java.util.function.IntPredicate;
 
 /**
  * Tells when the inputs that a key has yet to receive arrived. It mirrors the queue of {@link
- * InputAdmission}, and indexes a request by key only once a lookup needs it.
+ * InputAdmission} in the order of arrival, and indexes a request by key only once a lookup needs
+ * it.
  */
 public final class QueuedArrivals {
-  private static final class Arrival {
+  /** A queued request. */
+  static final class Arrival {
+    final long sequence;
     final long time;
     final List<KeyId> keyIds;
 
@@ -23,8 +26,11 @@ public final class QueuedArrivals {
     final IntPredicate isDuplicate;
 
     int admittedCount;
+    boolean isIndexed;
+    boolean isRemoved;
 
-    Arrival(long time, List<KeyId> keyIds, IntPredicate isDuplicate) {
+    Arrival(long sequence, long time, List<KeyId> keyIds, IntPredicate isDuplicate) {
+      this.sequence = sequence;
       this.isDuplicate = isDuplicate;
       this.time = time;
       this.keyIds = keyIds;
@@ -40,6 +46,8 @@ public final class QueuedArrivals {
   /** Every request that arrived before this time has been added. */
   private long handledTime;
 
+  private long requestCount;
+
   public QueuedArrivals(long handledTime) {
     this.handledTime = handledTime;
   }
@@ -54,30 +62,45 @@ public final class QueuedArrivals {
     return oldest == null ? Long.MAX_VALUE : oldest.time;
   }
 
-  void addRequest(long arrivalTime, List<KeyId> keyIds, IntPredicate isDuplicate) {
-    unindexedArrivals.add(new Arrival(arrivalTime, keyIds, isDuplicate));
+  Arrival addRequest(long arrivalTime, List<KeyId> keyIds, IntPredicate isDuplicate) {
+    Arrival arrival = new Arrival(requestCount++, arrivalTime, keyIds, isDuplicate);
+    unindexedArrivals.add(arrival);
     advanceHandledTime(arrivalTime);
+    return arrival;
   }
 
-  /** Removes the first input of the oldest request. */
-  void removeOldestInput() {
-    Arrival oldest = indexedArrivals.peek();
-    if (oldest == null) {
-      unindexedArrivals.element().admittedCount++;
-    } else {
-      removeFromIndex(oldest, oldest.admittedCount++);
+  /**
+   * Removes the next input of {@code arrival}, which is the oldest or {@link #isFirstOfItsKeys}.
+   */
+  void removeNextInput(Arrival arrival) {
+    if (arrival.isIndexed) {
+      removeFromIndex(arrival, arrival.admittedCount);
     }
+    arrival.admittedCount++;
   }
 
-  void removeOldestRequest() {
-    if (indexedArrivals.isEmpty()) {
+  /** Removes {@code arrival}, which is the oldest or {@link #isFirstOfItsKeys}. */
+  void removeRequest(Arrival arrival) {
+    arrival.isRemoved = true;
+    if (!arrival.isIndexed) {
       unindexedArrivals.remove();
-    } else {
-      Arrival oldest = indexedArrivals.remove();
-      for (int index = oldest.admittedCount; index < oldest.keyIds.size(); index++) {
-        removeFromIndex(oldest, index);
-      }
+      return;
     }
+    while (arrival.admittedCount < arrival.keyIds.size()) {
+      removeNextInput(arrival);
+    }
+    while (!indexedArrivals.isEmpty() && indexedArrivals.element().isRemoved) {
+      indexedArrivals.remove();
+    }
+  }
+
+  /** Returns whether no earlier request has an input for any key of {@code arrival}. */
+  boolean isFirstOfItsKeys(Arrival arrival) {
+    indexArrivals();
+    return arrival.keyIds.stream()
+        .map(inputsByKey::get)
+        .allMatch(
+            inputs -> inputs == null || inputs.element().arrival().sequence >= arrival.sequence);
   }
 
   /** Returns whether a new input of {@code keyId} that arrived before {@code time} is queued. */
@@ -87,15 +110,7 @@ public final class QueuedArrivals {
 
   /** Returns when the first queued new input of {@code keyId} arrived, or else the handled time. */
   public long findNextQueuedTime(KeyId keyId) {
-    while (!unindexedArrivals.isEmpty()) {
-      Arrival arrival = unindexedArrivals.remove();
-      indexedArrivals.add(arrival);
-      for (int index = arrival.admittedCount; index < arrival.keyIds.size(); index++) {
-        inputsByKey
-            .computeIfAbsent(arrival.keyIds.get(index), _ -> new ArrayDeque<>(1))
-            .add(new QueuedInput(arrival, index));
-      }
-    }
+    indexArrivals();
     ArrayDeque<QueuedInput> inputs = inputsByKey.get(keyId);
     while (inputs != null && !inputs.isEmpty()) {
       QueuedInput input = inputs.element();
@@ -106,6 +121,19 @@ public final class QueuedArrivals {
     }
     inputsByKey.remove(keyId);
     return handledTime;
+  }
+
+  private void indexArrivals() {
+    while (!unindexedArrivals.isEmpty()) {
+      Arrival arrival = unindexedArrivals.remove();
+      arrival.isIndexed = true;
+      indexedArrivals.add(arrival);
+      for (int index = arrival.admittedCount; index < arrival.keyIds.size(); index++) {
+        inputsByKey
+            .computeIfAbsent(arrival.keyIds.get(index), _ -> new ArrayDeque<>(1))
+            .add(new QueuedInput(arrival, index));
+      }
+    }
   }
 
   /** A lookup may have removed the input as a duplicate. */

@@ -31,10 +31,19 @@ public final class CreditIssuer {
   private static final long MAX_PACED_WORK_NANOS = PACING_NANOS / 8;
 
   /** The goal for an input's latency. A shorter queue would make the batches smaller. */
-  private static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  public static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The delay that HTTP asks of a refused caller. Waiting in the queue is faster up to that. */
   private static final long MAX_SINGLE_EVENT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The partition's input counts decay by one part in this many per period. */
+  private static final int COUNTED_PERIOD_COUNT = 8;
+
+  /** A light sender's recent inputs are at most this fraction of the partition's counted ones. */
+  private static final double MAX_LIGHT_SENDER_FRACTION = 1.0 / 64;
+
+  /** If such senders together have more of the inputs, they are the load, and none is light. */
+  private static final double MAX_TOTAL_LIGHT_FRACTION = 0.25;
 
   /** A producer, an outbox, or without {@code producer} a connection's single events. */
   private record SenderId(Session session, @Nullable String producer) {}
@@ -45,7 +54,9 @@ public final class CreditIssuer {
     public @Nullable ProducerRow producer;
 
     private final boolean sendsSingleEvents;
+    private final boolean isOutbox;
     private int queuedCount;
+    private long finishedCount;
     private long periodNanos;
 
     /** This and {@link #recentInputCount} are halved after each period. */
@@ -53,8 +64,14 @@ public final class CreditIssuer {
 
     private double recentInputCount;
 
-    private Sender(boolean sendsSingleEvents) {
+    private Sender(boolean sendsSingleEvents, boolean isOutbox) {
       this.sendsSingleEvents = sendsSingleEvents;
+      this.isOutbox = isOutbox;
+    }
+
+    /** Returns whether all requests before the one with {@code requestIndex} have finished. */
+    public boolean isNextRequest(long requestIndex) {
+      return requestIndex == finishedCount;
     }
   }
 
@@ -71,6 +88,14 @@ public final class CreditIssuer {
   /** The largest fraction that a sender of single events has used. */
   private double singleEventShare;
 
+  /**
+   * The inputs that have arrived from all senders, and from those that had few. See {@link
+   * #COUNTED_PERIOD_COUNT}.
+   */
+  private double totalInputCount;
+
+  private double lightInputCount;
+
   /** Keeps the queue at half of {@code maxQueuedBytes}, from which requests are refused. */
   public CreditIssuer(long maxQueuedBytes, long nowNanos) {
     targetQueueBytes = maxQueuedBytes / 2;
@@ -81,7 +106,7 @@ public final class CreditIssuer {
   /** Returns the sender of a new request. {@code producer} is null for a single event. */
   public Sender getSender(Session session, @Nullable String producer) {
     return senders.computeIfAbsent(
-        new SenderId(session, producer), _ -> new Sender(producer == null));
+        new SenderId(session, producer), _ -> new Sender(producer == null, session.isPeer()));
   }
 
   /**
@@ -95,31 +120,65 @@ public final class CreditIssuer {
             > (isPaced ? MAX_PACED_WORK_NANOS : MAX_SINGLE_EVENT_WAIT_NANOS);
   }
 
-  public void addRequest(Sender sender) {
-    sender.queuedCount++;
+  /**
+   * Returns whether {@code sender} is a client with a small part of the load, even with {@code
+   * inputCount} more inputs. Its time counts only if it is large, because a sender with few
+   * requests is mostly charged for their waits.
+   */
+  public boolean isLight(Sender sender, int inputCount) {
+    return hasFewInputs(sender, inputCount)
+        && lightInputCount <= MAX_TOTAL_LIGHT_FRACTION * totalInputCount
+        && sender.recentNanos < TARGET_QUEUE_NANOS;
   }
 
-  /** Charges the first request of the queue, of whose inputs {@code inputCount} were new. */
-  public Credit finishRequest(
-      Sender sender, long arrivalNanos, long nowNanos, int inputCount, int byteCount) {
-    long queueNanos = nowNanos - arrivalNanos;
-    long serviceNanos = Math.min(queueNanos, nowNanos - lastFinishNanos);
+  /** Returns the request's index among those of {@code sender}. */
+  public long addRequest(Sender sender, int inputCount) {
+    lightInputCount += hasFewInputs(sender, inputCount) ? inputCount : 0;
+    totalInputCount += inputCount;
+    return sender.finishedCount + sender.queuedCount++;
+  }
+
+  /** Charges the first request of the queue for its time so far. */
+  public void chargeTime(Sender sender, long arrivalNanos, long nowNanos) {
+    long serviceNanos = Math.min(nowNanos - arrivalNanos, nowNanos - lastFinishNanos);
     lastFinishNanos = nowNanos;
-    periodBytes += byteCount;
     sender.periodNanos += serviceNanos;
     sender.recentNanos += serviceNanos;
+  }
+
+  /**
+   * Charges the first request of the queue, of whose inputs {@code inputCount} were new.
+   *
+   * @param isOldest false if it has overtaken other requests
+   */
+  public Credit finishRequest(
+      Sender sender,
+      long arrivalNanos,
+      long nowNanos,
+      int inputCount,
+      int byteCount,
+      boolean isOldest) {
+    long queueNanos = nowNanos - arrivalNanos;
+    chargeTime(sender, arrivalNanos, nowNanos);
+    periodBytes += byteCount;
     sender.recentInputCount += inputCount;
     // A period covers the whole queue, so that it includes every sender.
-    if (nowNanos - periodStartNanos >= Math.max(TARGET_QUEUE_NANOS, queueNanos)) {
+    if (isOldest && nowNanos - periodStartNanos >= Math.max(TARGET_QUEUE_NANOS, queueNanos)) {
       finishPeriod(nowNanos);
     }
     sender.queuedCount--;
+    sender.finishedCount++;
     // A producer may queue as much work as a sender of single events does.
     long singleEventQueueNanos = (long) (queueNanos * singleEventShare / share);
     return new Credit(
         getInputIntervalNanos(sender),
         queueNanos,
         Math.max(targetQueueNanos, singleEventQueueNanos));
+  }
+
+  private boolean hasFewInputs(Sender sender, int inputCount) {
+    return !sender.isOutbox
+        && sender.recentInputCount + inputCount <= MAX_LIGHT_SENDER_FRACTION * totalInputCount;
   }
 
   private long getInputIntervalNanos(Sender sender) {
@@ -152,5 +211,7 @@ public final class CreditIssuer {
     targetQueueNanos = Math.min(TARGET_QUEUE_NANOS, (long) (targetQueueBytes * nanosPerByte));
     periodStartNanos = nowNanos;
     periodBytes = 0;
+    totalInputCount -= totalInputCount / COUNTED_PERIOD_COUNT;
+    lightInputCount -= lightInputCount / COUNTED_PERIOD_COUNT;
   }
 }

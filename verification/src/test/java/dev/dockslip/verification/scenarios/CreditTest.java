@@ -1,14 +1,19 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Input;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,60 @@ class CreditTest extends LoadScenario {
     assertThat(rates).allSatisfy(rate -> assertThat(rate / fairRate).isBetween(0.7, 1.3));
     assertThat(rates.stream().mapToDouble(rate -> rate).sum()).isGreaterThan(0.95 * capacity);
     assertThat(light.maxLatency).as("latency of a light load").isLessThan(Duration.ofMillis(500));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 1, 1000000", "6, 10, 1000000", "1, 1, 100000"})
+  void lightProducersOvertakeTheQueue(int producerCount, int lightCount, long runNanos) {
+    double capacity = startClusterAndMeasureCapacity(runNanos);
+    List<Load> lightLoads =
+        IntStream.range(0, lightCount)
+            .mapToObj(
+                index -> new Load("light" + index, () -> Submission.of(ITEMS, "light" + index, "")))
+            .toList();
+    lightLoads.forEach(load -> load.eventsPerSecond = 0.005 * capacity);
+    List<Load> loads =
+        IntStream.range(0, producerCount)
+            .mapToObj(_ -> addLoad(/* delayMillis= */ 0, 2 * capacity / producerCount))
+            .toList();
+    runFor(Duration.ofSeconds(3));
+
+    lightLoads.forEach(load -> load.maxLatency = Duration.ZERO);
+    List<Double> rates = measureRates(loads);
+
+    assertThat(rates.stream().mapToDouble(rate -> rate).sum()).isGreaterThan(0.9 * capacity);
+    assertThat(lightLoads)
+        .allSatisfy(
+            load ->
+                assertThat(load.maxLatency).isBetween(Duration.ofNanos(1), Duration.ofMillis(40)));
+  }
+
+  @Test
+  void lightProducerOvertakesNoInputOfItsKey() {
+    List<String> events = new ArrayList<>();
+    eventHandler = (_, event) -> events.add(event);
+    double capacity = startClusterAndMeasureCapacity(SLOW_RUN_NANOS);
+    IntStream.range(0, 6).forEach(_ -> addLoad(/* delayMillis= */ 0, capacity));
+    Load light = new Load("light", () -> Submission.of(ITEMS, "shared", "light"));
+    light.submitEvents(1);
+    RawConnection connection = connectToLeader();
+    connection.exchangeRequest(
+        new Request.OpenProducer(0, "raw", 0, 1), Response.ProducerOpened.class);
+    runFor(Duration.ofSeconds(3));
+    List<Input> inputs =
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(
+                position -> new Input(position, ITEMS.name(), "shared", "earlier".getBytes(UTF_8)))
+            .toList();
+
+    connection.sendRequest(new Request.Produce(0, "raw", 1, 0, 0, inputs));
+    runFor(Duration.ofMillis(10));
+    light.submitEvents(1);
+    waitUntil("the light event is processed", () -> light.getPendingCount() == 0);
+
+    assertThat(events.subList(0, events.lastIndexOf("light")))
+        .filteredOn("earlier"::equals)
+        .hasSameSizeAs(inputs);
   }
 
   @Test
