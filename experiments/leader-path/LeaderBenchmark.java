@@ -134,7 +134,7 @@ public final class LeaderBenchmark {
     fixture.runUntilIdle(leader);
   }
 
-  private Request.Produce createRequest() {
+  Request.Produce createRequest() {
     producer = (producer + 1) % PRODUCER_COUNT;
     long previousPosition = positions[producer];
     List<Input> inputs = new ArrayList<>();

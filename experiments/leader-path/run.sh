@@ -8,7 +8,7 @@ cd "$ROOT_DIRECTORY/experiments/leader-path"
 export_java_home
 build_module benchmarks
 class_path="$PWD/target/classes:$LAUNCHER_DIRECTORY/benchmarks/*"
-"$JAVA_HOME/bin/javac" -proc:none -cp "$class_path" -d target/classes LeaderBenchmark.java \
+"$JAVA_HOME/bin/javac" -proc:none -cp "$class_path" -d target/classes ./*.java \
   "$ROOT_DIRECTORY/engine/src/test/java/dev/dockslip/engine/processor/LeaderFixture.java"
 echo "$class_path"
 PATH="$JAVA_HOME/bin:$PATH" ./compare.py "$class_path" "$@"
