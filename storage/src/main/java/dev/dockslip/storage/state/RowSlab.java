@@ -160,8 +160,9 @@ final class RowSlab {
   /** Reads one byte of each of the row's first cache lines, and returns their sum. */
   int touchRow(int row) {
     int sum = 0;
+    // An address that depended on the array's length would wait for the miss of its header.
     for (int line = 0; line < TOUCHED_LINE_COUNT; line++) {
-      sum += bytes[Math.min(row + line * CACHE_LINE_BYTES, bytes.length - 1)];
+      sum += bytes[Math.min(row + line * CACHE_LINE_BYTES, endOffset - 1)];
     }
     return sum;
   }
