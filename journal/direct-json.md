@@ -9,7 +9,7 @@ In a node, decoding a `fleet` event took 1.9 µs and allocated 1.6 KB, and encod
 
 | option | verdict |
 | --- | --- |
-| Match the expected bytes, as the handwritten prototype did | Rejected. It is a second JSON parser, with its own numbers, UTF-8 and limits, on untrusted input |
+| Match the expected bytes, as the handwritten prototype did | Rejected. It is a second JSON parser, with its own numbers, UTF-8 and limits, on untrusted input. [A scanner of plain properties](plain-properties.md) later took the gain without those |
 | Generate classes with the JDK's class-file API, or with ASM | The first needs Java 24, and the second is a dependency for every client. Composed method handles compile to the same code |
 | Jackson's data binding with Blackbird | The former path. Its switches [gain nothing](state-codec.md#json-of-events-and-emits) |
 | **Jackson's tokenizer, with readers and writers composed per class** | Chosen |
