@@ -50,6 +50,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final long SPLIT_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** While input flows, another commit round follows the deadline of one within this time. */
+  private static final long MAX_COMMIT_ROUND_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
+
   /** From this fraction of a full entry on, an entry's fixed costs no longer matter. */
   private static final int FULL_BYTES_PER_DEFERRED_BYTE = 4;
 
@@ -84,6 +87,9 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   private long commitRoundDeadlineNanos;
 
+  /** Until this time, due timers wait for the next commit round instead of waking a worker. */
+  private long timerWakeUpNanos;
+
   private List<Runnable> loopActions = new ArrayList<>();
   private @Nullable ReplicatedRows rows;
   private @Nullable Leadership leadership;
@@ -114,6 +120,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     maxDirtyBytes = services.maxDirtyBytes();
     handledNanos = eventLoop.getNanoTime();
     nextRoundNanos = handledNanos;
+    timerWakeUpNanos = handledNanos;
     wakeAction = services.environment().workerScheduler().register(this);
     permit = services.admissionPermits().createHolder(wakeAction);
   }
@@ -173,6 +180,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   void postCommitRound(long deadlineNanos) {
     post(
         () -> {
+          timerWakeUpNanos = deadlineNanos + MAX_COMMIT_ROUND_GAP_NANOS;
           if (commitRoundCount++ == 0) {
             commitRoundDeadlineNanos = deadlineNanos;
           }
@@ -487,7 +495,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
         leader.proposeEntry();
       }
       leaderQueuedBytes = leader.getQueuedInputBytes();
-      nextRoundNanos = leader.getNextRoundNanos();
+      nextRoundNanos = leader.getNextRoundNanos(timerWakeUpNanos - eventLoop.getNanoTime());
     }
     if (commitRoundCount > 0 && !awaitsInput) {
       int finishedCount = commitRoundCount;

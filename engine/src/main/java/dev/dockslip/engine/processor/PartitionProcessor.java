@@ -375,21 +375,32 @@ public final class PartitionProcessor {
     return admission.getQueuedBytes();
   }
 
-  /** Returns the monotonic time at which a round is needed even if nothing arrives. */
-  public long getNextRoundNanos() {
-    return clock.getNanoTime() + Math.min(getIdleNanos(), IDLE_TICK_NANOS);
+  /**
+   * Returns the monotonic time at which a round is needed even if nothing arrives.
+   *
+   * @param minTimerDelayNanos how long due timers may wait for a round that is expected anyway
+   */
+  public long getNextRoundNanos(long minTimerDelayNanos) {
+    long timerDelayNanos = Math.max(getTimerDelayNanos(), minTimerDelayNanos);
+    return clock.getNanoTime() + Math.min(limitIdleNanos(timerDelayNanos), IDLE_TICK_NANOS);
   }
 
   /** Returns the time from the last round until a timer, a timeout or a retry may be due. */
   public long getIdleNanos() {
+    return limitIdleNanos(getTimerDelayNanos());
+  }
+
+  private long getTimerDelayNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.min(timers.getFirstHintTime(), calls.timeouts().getFirstTime()) - clock.getTime());
+  }
+
+  private long limitIdleNanos(long timerDelayNanos) {
     boolean isWaiting =
         runQueue.hasHeldKeys()
             || admission.isDelayingInput()
             || scheduler.isBackgroundThrottled()
             || streams.getOutboxes().stream().anyMatch(Outbox::isWaiting);
-    long timerDelayNanos =
-        TimeUnit.MILLISECONDS.toNanos(
-            Math.min(timers.getFirstHintTime(), calls.timeouts().getFirstTime()) - clock.getTime());
     return isWaiting ? Math.min(timerDelayNanos, BUSY_TICK_NANOS) : timerDelayNanos;
   }
 
