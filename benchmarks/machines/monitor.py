@@ -23,6 +23,7 @@ TICKS_PER_SECOND = 100
 BYTES_PER_SECTOR = 512
 MIN_RATE = 0.0005
 CPU_COLUMNS = ["user", "user", "system", "idle", "iowait", "irq", "irq", "steal"]
+SEGMENT_COUNTERS = ["segs_out", "data_segs_out", "segs_in", "data_segs_in"]
 COUNTER_PATTERN = re.compile(
     r"(?:dockslip|jvm)_(invocations|refusals|call_attempts|commit_latency|log_fsync|gc_pause)"
     r'_(?:seconds_)?(total|sum|count|bucket)(?:\{.*(?:kind|reason|service|le)="([^"]+)")?'
@@ -84,7 +85,10 @@ def read_connections(pid: str) -> tuple[Counters, dict[str, float]]:
             addresses, values = tuple(line.split()[3:5]), dict(re.findall(r"(\w+):([\d.]+)", line))
             counters["network.sent_mb", addresses] = int(values.get("bytes_sent", 0)) / 1e6
             counters["network.received_mb", addresses] = int(values.get("bytes_received", 0)) / 1e6
-            counters["network.sent_packets", addresses] = int(values.get("segs_out", 0))
+            # The listening port is lower than the ephemeral one, and identifies the protocol.
+            port = min(int(address.rpartition(":")[2]) for address in addresses)
+            for name in SEGMENT_COUNTERS:
+                counters[f"packets.{port}.{name}", addresses] = int(values.get(name, 0))
             if counters["network.sent_mb", addresses] >= 10:
                 round_trips.append(float(values["rtt"]))
     round_trips.sort()

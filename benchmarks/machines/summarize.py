@@ -4,6 +4,7 @@
   machines    one row per machine, with its means
   timeline    one row per sample, with the sums and extremes over all machines
   threads     the cores that each thread group ran on and waited for, as a mean over the machines
+  packets     the TCP segments per second on each listening port, as a mean over the machines
   partitions  one row per partition, with its means and its longest mean commit time
   finish      when half, 90% and all of the nodes had processed 99% of their events, and had their final replicas
 """
@@ -107,6 +108,12 @@ def print_threads(machines: Machines) -> None:
     print_table(sorted(rows, key=lambda row: row["running"], reverse=True))
 
 
+def print_packets(machines: Machines) -> None:
+    samples = [sample for each in machines.values() for sample in each]
+    names = {name for sample in samples for name in sample["rates"] if name.startswith("packets.")}
+    print_table([{"name": name, "per_second": round(compute_rate(samples, name))} for name in sorted(names)])
+
+
 def print_partitions(machines: Machines) -> None:
     loads = collections.defaultdict(list)
     for sample in (sample for each in machines.values() for sample in each):
@@ -152,6 +159,7 @@ VIEWS: dict[str, Callable[[Machines], None]] = {
     "machines": print_machines,
     "timeline": print_timeline,
     "threads": print_threads,
+    "packets": print_packets,
     "partitions": print_partitions,
     "finish": print_finish,
 }

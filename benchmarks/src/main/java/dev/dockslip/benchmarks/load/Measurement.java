@@ -38,6 +38,7 @@ public record Measurement(
     double commitP999Ms,
     double commitMaxMs,
     double worstWindowCommitP99Ms,
+    List<Double> commitP50MsByWindow,
     List<Double> commitP99MsByWindow,
     double callFreeCommitP50Ms,
     double callFreeCommitP99Ms,
@@ -65,12 +66,12 @@ public record Measurement(
     Histogram timerLateness = mergeLatencies(observations, Observation::timerLateness);
     long unsentCount = observations.stream().mapToLong(Observation::unsentCount).sum();
     boolean isBacklogGrowing = observations.stream().anyMatch(Observation::backlogGrowing);
-    List<Double> windowP99s =
+    List<Histogram> windows =
         IntStream.range(0, first.commitsByWindow().size())
             .mapToObj(
                 index -> mergeLatencies(observations, each -> each.commitsByWindow().get(index)))
-            .map(window -> getMillis(window, 99))
             .toList();
+    List<Double> windowP99s = windows.stream().map(window -> getMillis(window, 99)).toList();
     return new Measurement(
         rate.toString(),
         Math.round(observations.stream().mapToDouble(Observation::eventsPerSecond).sum()),
@@ -79,6 +80,7 @@ public record Measurement(
         getMillis(commits, 99.9),
         getMillis(commits, 100),
         Collections.max(windowP99s),
+        windows.stream().map(window -> getMillis(window, 50)).toList(),
         windowP99s,
         getMillis(callFreeCommits, 50),
         getMillis(callFreeCommits, 99),
