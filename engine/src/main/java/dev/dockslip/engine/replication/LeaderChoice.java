@@ -90,7 +90,8 @@ final class LeaderChoice {
     return host.isHandingOver || host.isDiskSpaceLow || stateMachine.isStalled();
   }
 
-  void tick(ReplicaListener stateMachine) {
+  /** {@code isReplaying} tells whether this leader advances through its log after a start. */
+  void tick(ReplicaListener stateMachine, boolean isReplaying) {
     if (host.slowNodeDetector.hasSteppedDown()) {
       raft.stepDown();
     }
@@ -100,12 +101,13 @@ final class LeaderChoice {
     }
     List<Integer> successors = raft.listSuccessors();
     ticksWithoutSuccessor = successors.isEmpty() ? ticksWithoutSuccessor + 1 : 0;
-    // Two slow nodes would pass the partition back and forth.
+    // Two slow nodes would pass the partition back and forth. After a start of all nodes, one that
+    // still replays other logs is slow too, and would have to return the partition under load.
+    boolean acceptsSlowTarget =
+        host.isHandingOver || host.isDiskSpaceLow || (stateMachine.isStalled() && !isReplaying);
     List<Integer> targets =
         successors.stream()
-            .filter(
-                id ->
-                    cannotServe(stateMachine) || !host.slowNodeDetector.getPeerReport(id).isSlow())
+            .filter(id -> acceptsSlowTarget || !host.slowNodeDetector.getPeerReport(id).isSlow())
             .toList();
     if (!targets.isEmpty()) {
       raft.transferLeadership(targets.get(group % targets.size()));

@@ -153,7 +153,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (!hasReplayedLog) {
       checkReplayEnd();
     }
-    leaderChoice.tick(listener);
+    leaderChoice.tick(listener, isReplayingAsLeader());
     updatePacing(now);
     snapshots.tick(raft::getFollowerIndex, checkpointIndex);
     archiver.tick(listener);

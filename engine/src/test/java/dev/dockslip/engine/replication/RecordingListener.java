@@ -22,6 +22,7 @@ final class RecordingListener implements ReplicaListener {
   long requestedCheckpointIndex;
   ClockBounds clockBounds;
   boolean isAcknowledging = true;
+  boolean isStalled;
   Runnable storeOpenedAction = () -> {};
   Consumer<Runnable> drainAction = Runnable::run;
 
@@ -45,6 +46,11 @@ final class RecordingListener implements ReplicaListener {
     List<Integer> ids = new ArrayList<>();
     rows.scan(ROW_PREFIX, ROW_PREFIX, (_, command) -> ids.add((int) command[0]));
     return ids;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return isStalled;
   }
 
   @Override

@@ -59,6 +59,30 @@ final class ReplayOrderTest extends ClusterScenario {
     assertThat(getNode(2).host.isCaughtUp()).isTrue();
   }
 
+  @Test
+  void replayingLeaderHandsOverOnlyToANodeThatHasReplayedAllOfItsLogs() {
+    RecordingListener leader = restartWithSlowLeader();
+    proposeToOtherPartition();
+    // Node 2 is no successor, and node 3 starts its replays again.
+    getNode(2).getListener().isStalled = true;
+    getNode(3).crash();
+    getNode(3).start();
+    RecordingListener otherFollower = getNode(3).listeners.getLast();
+    otherFollower.isAcknowledging = false;
+    long term = leader.leadingTerm;
+
+    for (int index = 1; index < COMMAND_COUNT; index++) {
+      leader.isStalled = index > COMMAND_COUNT / 2;
+      leader.replica.acknowledgeApplied(index);
+      clock.runFor(100);
+    }
+    assertThat(getNode(3).getListener().leadingTerm).isLessThan(term);
+    otherFollower.isAcknowledging = true;
+    otherFollower.replica.acknowledgeApplied(otherFollower.deliveredIndex);
+
+    clock.runUntil("node 3 leads", 500, () -> getNode(3).getListener().leadingTerm > term);
+  }
+
   private RecordingListener restartWithSlowLeader() {
     startCluster(3, 2);
     for (int id = 0; id < COMMAND_COUNT; id++) {
