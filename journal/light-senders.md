@@ -33,7 +33,15 @@ In `CreditTest`, with a warm partition that six producers saturate, a light prod
 
 - **A shorter target** shrinks the window only by the target's part of the response time, and the commit was the larger part.
 - **Time is a poor measure of a light sender.** A request that finds the queue empty is charged its wait for the worker, about 30 ms here. Most of the new producer's requests were not taken for light.
+- **A last run traced why** a request that waited over 200 ms had not been light: 36 had been charged too much time, and 30 had too many inputs. The time now counts for at most 5 ms
+  per input, and the bound on inputs is twice as high. Neither change was measured by itself.
 - **Overtaking between batches** left waits of up to 375 ms behind one batch of 1,000 inputs.
+
+## Handovers during the storm
+
+In three of eight runs, leaders that still replayed handed over to a node that had finished that one partition, but not its others. That node then led up to nine of the twelve, and returned them
+under load, each with a gap of 100 to 240 ms and a cold start of the credit. Eight such handovers touch over 1% of the new producer's inputs. A leader that advances through its log after a start now hands
+over only to a node that has replayed all logs (`ReplayOrderTest`). The price is that this partition waits for its own leader's replay. Only an overloaded machine ran the storm afterwards, so the gain is not measured.
 
 ## What keeps the order
 

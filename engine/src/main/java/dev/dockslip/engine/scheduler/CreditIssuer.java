@@ -40,10 +40,13 @@ public final class CreditIssuer {
   private static final int COUNTED_PERIOD_COUNT = 8;
 
   /** A light sender's recent inputs are at most this fraction of the partition's counted ones. */
-  private static final double MAX_LIGHT_SENDER_FRACTION = 1.0 / 64;
+  private static final double MAX_LIGHT_SENDER_FRACTION = 1.0 / 32;
 
   /** If such senders together have more of the inputs, they are the load, and none is light. */
   private static final double MAX_TOTAL_LIGHT_FRACTION = 0.25;
+
+  /** A slower handler is detached, so any further time of an input is a wait. */
+  private static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A producer, an outbox, or without {@code producer} a connection's single events. */
   private record SenderId(Session session, @Nullable String producer) {}
@@ -128,7 +131,8 @@ public final class CreditIssuer {
   public boolean isLight(Sender sender, int inputCount) {
     return hasFewInputs(sender, inputCount)
         && lightInputCount <= MAX_TOTAL_LIGHT_FRACTION * totalInputCount
-        && sender.recentNanos < TARGET_QUEUE_NANOS;
+        && Math.min(sender.recentNanos, sender.recentInputCount * MAX_INPUT_NANOS)
+            < TARGET_QUEUE_NANOS;
   }
 
   /** Returns the request's index among those of {@code sender}. */
