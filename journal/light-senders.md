@@ -39,9 +39,9 @@ In `CreditTest`, with a warm partition that six producers saturate, a light prod
 
 ## Handovers during the storm
 
-In three of eight runs, leaders that still replayed handed over to a node that had finished that one partition, but not its others. That node then led up to nine of the twelve, and returned them
+In three of seven runs, leaders that still replayed handed over to a node that had finished that one partition, but not its others. That node then led up to nine of the twelve, and returned them
 under load, each with a gap of 100 to 240 ms and a cold start of the credit. Eight such handovers touch over 1% of the new producer's inputs. A leader that advances through its log after a start now hands
-over only to a node that has replayed all logs (`ReplayOrderTest`). The price is that this partition waits for its own leader's replay. Only an overloaded machine ran the storm afterwards, so the gain is not measured.
+over only to the preferred leader, or to a node that has replayed all logs (`ReplayOrderTest`). The price is that this partition waits for its own leader's replay. Only an overloaded machine ran the storm afterwards, so the gain is not measured.
 
 ## What keeps the order
 

@@ -102,12 +102,19 @@ final class LeaderChoice {
     List<Integer> successors = raft.listSuccessors();
     ticksWithoutSuccessor = successors.isEmpty() ? ticksWithoutSuccessor + 1 : 0;
     // Two slow nodes would pass the partition back and forth. After a start of all nodes, one that
-    // still replays other logs is slow too, and would have to return the partition under load.
+    // still replays other logs is slow too, and unless it is preferred, it would have to return the
+    // partition under load.
     boolean acceptsSlowTarget =
         host.isHandingOver || host.isDiskSpaceLow || (stateMachine.isStalled() && !isReplaying);
     List<Integer> targets =
         successors.stream()
-            .filter(id -> acceptsSlowTarget || !host.slowNodeDetector.getPeerReport(id).isSlow())
+            .filter(
+                id ->
+                    acceptsSlowTarget
+                        || (isReplaying
+                            && id.equals(replicaIds.getFirst())
+                            && stateMachine.isStalled())
+                        || !host.slowNodeDetector.getPeerReport(id).isSlow())
             .toList();
     if (!targets.isEmpty()) {
       raft.transferLeadership(targets.get(group % targets.size()));
