@@ -44,13 +44,32 @@ It is also a sample of `ClientClock`. Reports that have waited would otherwise l
 | The maximum | 30 ms | From 40 ms on, TCP acknowledges with a packet of its own, and the p99 of 100 ms also has to hold a call and two commits |
 | Recognizing a closed loop | By its peak | A minimum of pending inputs: 150 callers look like 7,500 events/s. A future that reports `join`: it misses callbacks and semaphores. Probing without delay: it costs the packets that it should save |
 
+## The gain by itself
+
+`bin/bench --workload fleet --nodes 3 --rate 7500 --keys 100000 --senders 20 --consumers 10 --tls --warm-up 35 --duration 10 --server-cores 0-1/2-3/4-5 --client-cores 8-23`
+on an idle machine, in three alternating runs, all verified. Both builds have the commit rounds, and one never turns the schedule on.
+
+| | without | with |
+| --- | --- | --- |
+| Client segments per event | 3.66, 3.61, 3.64 | 0.85 |
+| Peer segments per event | 0.27 to 0.31 | 0.18 to 0.19 |
+| Context switches per event | 2.6 to 2.8 | 1.5 to 1.6 |
+| CPU per event, µs | 253, 253, 236 | 158, 159, 151 |
+| Of that, event loops; workers; log | 122 to 126; 58 to 64; 31 to 32 | 52 to 58; 42 to 48; 21 to 22 |
+| Commit p50, ms | 8.9, 9.0, 7.8 | 22.0, 21.8, 21.4 |
+| Commit p99, ms | 32.5, 31.6, 24.9 | 42.5, 42.2, 42.8 |
+| Emit p50; p99, ms | 9; 32 | 40; 71 |
+| Timer lateness p99, ms | 367 | 396 to 432 |
+
+Beside such a load on a busy machine, threads that each awaited their outcome ran for 8 s. With 1, 8 and 64 threads, 0%, 4% and 2% of their inputs waited for the schedule.
+
 ## Costs
 
 | who | cost on a node with the maximum interval |
 | --- | --- |
 | An input of an open loop | 15 ms on average, and up to 30 |
-| Its emit | About 25 ms more than the commit, against 6 before (p50 of the runs above) |
-| A timer | A query and its report each wait for up to an interval. The p99 of the lateness was 440 ms, against 489 with more contention for cores |
+| Its emit | Most of another interval, because the fetch of a write precedes the commit of its batches. A later phase for consumers would need a second round; we did not try it |
+| A timer | A query and its report each wait for up to an interval. |
 | A closed loop | Its first four rounds after a change of the number of callers, and up to 250 ms after that number falls |
 | A closed loop with pauses, or one that shares its client with an open loop | It counts as open |
 
