@@ -22,7 +22,7 @@ class RequestRolesTest {
     assertThat(ClientAuthorizer.REQUIRED_ROLES.entrySet())
         .filteredOn(entry -> entry.getValue() == Role.PUBLIC)
         .map(entry -> entry.getKey().getSimpleName())
-        .containsExactlyInAnyOrder("Ping", "GetMetadata");
+        .containsExactlyInAnyOrder("Ping", "GetMetadata", "GetWriteSchedule");
   }
 
   private static Stream<Class<?>> listRecordTypes(Class<?> type) {
