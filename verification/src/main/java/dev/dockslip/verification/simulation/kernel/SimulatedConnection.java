@@ -73,7 +73,7 @@ public final class SimulatedConnection implements Connection {
     if (frame.length > MAX_FRAME_BYTES) {
       close();
     } else if (!isClosed && process.isAlive()) {
-      network.addSentBytes(serverAddress, frame.length);
+      network.recordSentFrame(serverAddress, frame.length);
       enqueue(SegmentType.FRAME, frame);
     }
   }

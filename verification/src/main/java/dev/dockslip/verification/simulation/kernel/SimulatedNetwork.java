@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final Map<String, Long> delayNanosByHost = new HashMap<>();
   private final Map<Link, Double> bytesPerSecondByLink = new HashMap<>();
+  private final Map<String, Long> frameCountsByServerAddress = new TreeMap<>();
   private final Map<String, Long> sentBytesByServerAddress = new HashMap<>();
   private int connectionCount;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
@@ -150,7 +152,13 @@ public final class SimulatedNetwork {
     return sentBytesByServerAddress.getOrDefault(address, 0L);
   }
 
-  void addSentBytes(String serverAddress, long byteCount) {
+  /** Returns the number of the frames that {@link #getSentBytes} counts. */
+  public long getSentFrameCount(String address) {
+    return frameCountsByServerAddress.getOrDefault(address, 0L);
+  }
+
+  void recordSentFrame(String serverAddress, long byteCount) {
+    frameCountsByServerAddress.merge(serverAddress, 1L, Long::sum);
     sentBytesByServerAddress.merge(serverAddress, byteCount, Long::sum);
   }
 

@@ -54,6 +54,7 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
   private final BiConsumer<HandlerRun, Duration> abandonmentListener;
 
   private long chargedLogBytes;
+  private int runningLoopCount;
 
   SimulatedWorkerScheduler(
       Simulator simulator,
@@ -95,6 +96,9 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       isWoken = true;
       if (!isRunning) {
         isRunning = true;
+        if (runningLoopCount++ == 0) {
+          simulator.incrementCounter("worker.wake_ups");
+        }
         long newLogBytes = logBytes.getAsLong() - chargedLogBytes;
         chargedLogBytes += newLogBytes;
         process.schedule(
@@ -107,12 +111,14 @@ public final class SimulatedWorkerScheduler implements WorkerScheduler {
       HandlerRun run = worker.poll();
       reportAbandonedRuns();
       if (run == null) {
+        simulator.incrementCounter("worker.rounds");
         isRunning = false;
         if (isWoken) {
           wake();
         } else {
           durationsByCompletedRun.clear();
         }
+        runningLoopCount--;
         return;
       }
       runListener.accept(run, worker.getPartitionId());
