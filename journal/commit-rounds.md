@@ -63,9 +63,10 @@ The CPU time of those slices varied by more than the gain. The wait of periodic 
 | 20 events/s: p50, ms | 3.7 | 4.0 |
 | 1,000 events/s: p50, ms | 6.4 | 3.6 |
 | A closed loop of about 340 events: events/s | 18,339 | 16,373 |
+| The longest latency after a node is killed, at 2,000 events/s, ms | 443 | 562 |
 | `CostBudgetTest`, `message`: mean latency, ms | 4.4 | 5.5, for 17% fewer fsyncs |
 
-The first three are single runs with the C1 compiler only, whose noise exceeds those differences. Saturated runs of one key, HTTP and messages varied twofold on both sides, so they show no figure. The nodes used equally many
+The first four are single runs with the C1 compiler only, on a busy machine whose noise can exceed those differences. Saturated runs of one key, HTTP and messages varied twofold on both sides, so they show no figure. The nodes used equally many
 cores in them, so the rounds added no idle time. A serial caller on a node with other, continuous input waits like that input. `BackgroundBudget` counts the collection as a delay.
 
 ## What a node still sends and writes
