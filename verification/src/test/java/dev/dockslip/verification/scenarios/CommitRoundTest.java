@@ -14,8 +14,11 @@ import org.junit.jupiter.api.Test;
 class CommitRoundTest extends LoadScenario {
   private static final int CLIENT_COUNT = 10;
 
-  /** A round every 15 ms, and some that start early because the input has paused. */
-  private static final int MAX_ENTRIES_PER_SECOND = 80;
+  /** A round for each of the clients' scheduled writes, every 30 ms, and fewer between those. */
+  private static final int MAX_ENTRIES_PER_SECOND = 50;
+
+  /** The write schedule's 30 ms, the collection's 15, and two commits of 10. */
+  private static final Duration MAX_LATENCY = Duration.ofMillis(65);
 
   private List<Load> loads = List.of();
 
@@ -38,8 +41,7 @@ class CommitRoundTest extends LoadScenario {
 
     assertThat(sumLastIndexes() - startIndexSum)
         .isLessThan(2L * MAX_ENTRIES_PER_SECOND * partitionCount);
-    assertThat(loads)
-        .allSatisfy(load -> assertThat(load.maxLatency).isLessThan(Duration.ofMillis(50)));
+    assertThat(loads).allSatisfy(load -> assertThat(load.maxLatency).isLessThan(MAX_LATENCY));
   }
 
   @Test
