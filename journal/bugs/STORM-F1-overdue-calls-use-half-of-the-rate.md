@@ -27,3 +27,6 @@ So this explains J23 only if most of its backlog was on a few nodes at a time, w
 
 **Tried and dropped.** Sixty nodes with a backlog exchange 8,500 permit messages a second. Spacing a node's demands by the size of its last grant halved that, but nine distant nodes then
 used 67% of the limit instead of 89%. What stalls still cost is the bucket's overflow: a larger bucket would lower the sustained rate of every cluster.
+
+**What remains.** Real nodes that were starved of CPU time sent 50 to 105 texts a second of a possible 143, in an outage at a fifth of `fleet`'s size. They reached 143 as soon as the input had caught up, so the texts ended
+about 7 s after it. We did not separate the overflow from permits that are renewed after a wait for a core. An untried idea is to grant overflowed tokens with an earlier timestamp, which shortens their validity by their age.
