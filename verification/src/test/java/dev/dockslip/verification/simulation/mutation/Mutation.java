@@ -151,7 +151,7 @@ enum Mutation {
       "LostIntervalIsComplete"),
   BARRIER_IGNORES_UPLOADS(
       Rewrite.replaceResult(
-          "engine.archive.ArchiveBarrier.handleProgress", "archivedIndex", Long.MAX_VALUE),
+          "engine.archive.ArchiveBarrier.recordProgress", "archivedIndex", Long.MAX_VALUE),
       "OneIdPerHold"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult(
