@@ -95,6 +95,9 @@ Three nodes with few clients and 200 producers have no schedule, because their c
 
 Nothing was built for it. Numeric handles for producers would remove the look-ups and the check of the name, about 2%, and need a second format of `Produce` and state per connection.
 
+At 150,000 events/s, those nodes' event loops take 5.5 to 6 µs per event, with 0.1 client segments. `experiments/write-schedule/interval-by-batches.patch` gives a node with many batches an interval of up to 12 ms,
+so that input waits in the client instead of in the commit round. We expect it to save about 2 µs, and to delay emits by an interval. **It is unmeasured**: both attempts to time it failed in their set-up.
+
 ## What stands in the way
 
 The packets are within 16% of the limit, which only a longer interval or fewer connections lower. A node still handles 1,300 fetches and 400 reports a second as separate requests, and rewrites a stream's row per output and entry.
