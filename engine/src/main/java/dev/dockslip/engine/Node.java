@@ -32,7 +32,6 @@ import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.state.RowReader;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,7 +69,7 @@ public final class Node {
   private final PeerMessages peers;
   private final ShortageReports shortages;
   private final GracefulShutdown shutdown;
-  private final Executor checkpointExecutor;
+  private final SerialExecutor checkpointExecutor;
   private final EngineMetrics metrics = new EngineMetrics();
 
   private final AtomicInteger leaderCount = new AtomicInteger();

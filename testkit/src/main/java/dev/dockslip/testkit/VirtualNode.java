@@ -15,6 +15,7 @@ import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.replay.HandlerWarmUp;
 import dev.dockslip.engine.replication.ClockBounds;
+import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.AttemptResult;
@@ -152,7 +153,7 @@ final class VirtualNode {
                 settings.maxDirtyBytes(),
                 new MemoryBudgets(settings.maxBufferBytes()),
                 process,
-                process,
+                new SerialExecutor(process, process.fatalErrorHandler()),
                 new AtomicInteger(),
                 backgroundBudget,
                 new AdmissionPermits(/* permitCount= */ 1),

@@ -7,12 +7,12 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replay.HandlerWarmUp;
+import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -44,7 +44,7 @@ public record NodeServices(
     long maxDirtyBytes,
     MemoryBudgets memoryBudgets,
     PartitionEnvironment environment,
-    Executor serialExecutor,
+    SerialExecutor serialExecutor,
     AtomicInteger leaderCount,
     BackgroundBudget backgroundBudget,
     AdmissionPermits admissionPermits,

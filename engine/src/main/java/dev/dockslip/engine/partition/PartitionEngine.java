@@ -421,6 +421,11 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   @Override
+  public boolean hasWaitingCheckpoint() {
+    return services.serialExecutor().hasWaitingTask();
+  }
+
+  @Override
   public int getPartitionId() {
     return partition.getId();
   }

@@ -5,6 +5,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.Checkpoint;
+import dev.dockslip.storage.state.CheckpointPacer;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowChanges;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,11 @@ final class ReplicatedRows {
      * @return an action that starts the task at once, if it is still waiting for its turn
      */
     Runnable runInBackground(Runnable task, Runnable completion);
+
+    /** Returns whether a task of {@link #runInBackground} waits for its turn. Thread-safe. */
+    default boolean hasWaitingCheckpoint() {
+      return false;
+    }
 
     long getNanoTime();
 
@@ -70,6 +77,12 @@ final class ReplicatedRows {
    */
   private static final int MIN_WAIT_PER_APPLY_TIME = 3;
 
+  /** A checkpoint may pause for this fraction of the time since the previous one. */
+  private static final int INTERVAL_PER_PAUSE_TIME = 16;
+
+  /** Bounds the delay of a snapshot, which waits for the checkpoint that is being written. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final PartitionStore store;
   private final Listener listener;
 
@@ -99,6 +112,9 @@ final class ReplicatedRows {
 
   /** Starts the checkpoint that is being written ahead of its turn. */
   private @Nullable Runnable expediteAction;
+
+  /** Whether something needs the end of the checkpoint that is being written. */
+  private volatile boolean isCheckpointUrgent;
 
   private long lastCheckpointEndNanos;
 
@@ -208,6 +224,7 @@ final class ReplicatedRows {
   /** Has the applied deletions checkpointed, and their disk space freed. */
   void requestReclamation() {
     isReclamationRequested = true;
+    isCheckpointUrgent = true;
     requestCheckpoint(applied.index());
   }
 
@@ -217,6 +234,7 @@ final class ReplicatedRows {
         && (cache.getActiveBytes() >= maxDirtyBytes / 4
             || cache.isShortOfMemory()
             || cache.displacesPriorityRows())) {
+      isCheckpointUrgent = true;
       expediteAction.run();
       expediteAction = null;
     }
@@ -245,6 +263,7 @@ final class ReplicatedRows {
 
   void close() {
     isClosed = true;
+    isCheckpointUrgent = true;
     if (!isWritingCheckpoint) {
       store.close();
     }
@@ -282,6 +301,7 @@ final class ReplicatedRows {
       boolean isSpeculating = speculativeEntryCount > 0;
       if (isSpeculating && entry.term() != speculativeTerm) {
         // The checkpoint must stand still while the rows are rebuilt from it.
+        isCheckpointUrgent = true;
         if (!isWritingCheckpoint) {
           discardSpeculation();
           applyCommittedEntries();
@@ -368,6 +388,12 @@ final class ReplicatedRows {
       isWritingCheckpoint = true;
       boolean reclaimsSpace = isReclamationRequested;
       isReclamationRequested = false;
+      isCheckpointUrgent = reclaimsSpace;
+      long intervalNanos = listener.getNanoTime() - lastCheckpointEndNanos;
+      changes.setPacer(
+          new CheckpointPacer(
+              Math.min(intervalNanos / INTERVAL_PER_PAUSE_TIME, MAX_PAUSE_NANOS),
+              () -> isCheckpointUrgent || listener.hasWaitingCheckpoint()));
       expediteAction =
           listener.runInBackground(
               () -> {

@@ -26,6 +26,11 @@ public final class SerialExecutor implements Executor {
     }
   }
 
+  /** Returns whether a task waits for its turn. */
+  public boolean hasWaitingTask() {
+    return !tasks.isEmpty();
+  }
+
   private void runTasks() {
     do {
       try {

@@ -408,7 +408,7 @@ final class Generation {
       throws RocksDBException, IOException {
     hasStartedCommit = false;
     try {
-      SegmentManifest manifest = pointRows.writeChanges(changes.pointRows);
+      SegmentManifest manifest = pointRows.writeChanges(changes.pointRows, changes.getPacer());
       if (changes.orderedRows.needsRangeDeletion(this::scan, MAX_PREFIX_TOMBSTONE_COUNT)) {
         flushChanges(db, newCheckpoint, manifest, changes.orderedRows);
       } else {

@@ -28,6 +28,9 @@ final class PointRowStore {
     BLOCKED_BY_SNAPSHOT
   }
 
+  /** Reading the clock would otherwise take a few percent of a small row's time. */
+  private static final int ROWS_PER_PACED_STEP = 16;
+
   private final SegmentDirectory directory;
   private final KeyHasher hasher;
   private final CollectionBudget collectionBudget;
@@ -89,9 +92,9 @@ final class PointRowStore {
    * restart does only once the caller has stored the result, and it then calls {@link
    * #finishCommit}.
    */
-  SegmentManifest writeChanges(FrozenPointRows changes) throws IOException {
+  SegmentManifest writeChanges(FrozenPointRows changes, CheckpointPacer pacer) throws IOException {
     newSegmentNumbers.clear();
-    Appender appender = new Appender();
+    Appender appender = new Appender(pacer);
     // Priority rows change most often, so a segment with only them dies without being copied.
     changes.visitBatches(/* hasPriority= */ true, rows -> writeBatch(rows, appender));
     appender.finishSegmentUnlessSmall();
@@ -215,8 +218,13 @@ final class PointRowStore {
 
   /** Appends rows to new segments. A row's predecessor stays live until its file is complete. */
   private final class Appender {
+    private final CheckpointPacer pacer;
     private LongStream.Builder predecessors = LongStream.builder();
     private @Nullable SegmentWriter writer;
+
+    Appender(CheckpointPacer pacer) {
+      this.pacer = pacer;
+    }
 
     void addRow(PointRow row, Predecessor predecessor) {
       if (writer == null) {
@@ -225,6 +233,9 @@ final class PointRowStore {
       }
       writer.addRow(row);
       predecessors.add(predecessor.pack());
+      if (writer.getRowCount() % ROWS_PER_PACED_STEP == 0) {
+        pacer.pauseIfDue();
+      }
       if (writer.isFull()) {
         finishSegment();
       }

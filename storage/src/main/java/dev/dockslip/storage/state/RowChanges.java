@@ -9,6 +9,7 @@ public final class RowChanges {
   final OrderedRowChanges orderedRows;
 
   private volatile boolean released;
+  private volatile CheckpointPacer pacer = new CheckpointPacer(/* budgetNanos= */ 0, () -> true);
 
   RowChanges(FrozenPointRows pointRows, OrderedRowChanges orderedRows) {
     this.pointRows = pointRows;
@@ -17,6 +18,15 @@ public final class RowChanges {
 
   static RowChanges createEmpty(KeyHasher hasher) {
     return new RowChanges(new FrozenPointRows(RowSlab.NO_EPOCH, hasher), new OrderedRowChanges());
+  }
+
+  /** Lets the store pause while it writes these changes. */
+  public void setPacer(CheckpointPacer pacer) {
+    this.pacer = pacer;
+  }
+
+  CheckpointPacer getPacer() {
+    return pacer;
   }
 
   /** Marks that the memory of {@link #pointRows} may be changed again. */
