@@ -67,13 +67,31 @@ Each partition's rows also stayed frozen while it waited for its turn, and every
 
 | option | verdict |
 | --- | --- |
-| [Pacing](checkpoint-scheduling.md#pacing-checkpoints) | Rows stay frozen for longer, and nodes compare their checkpoints' durations |
+| [Pacing](checkpoint-scheduling.md#pacing-checkpoints) alone | Not built. The last partition of a wave would stay frozen for most of an interval |
 | A fixed phase per partition | Not built. A checkpoint for another reason either adds one, or loses the phase |
 | A random threshold | Not built. Every checkpoint comes early, for good |
 | **Earliest deadline first, at equal distances** (`CheckpointSpacing`) | Chosen. Only checkpoints whose deadlines are too close start early, and their next deadlines are then apart |
 
 In the small cluster, the checkpoint threads of all nodes took up to 0.60 of a core in a second before, and 0.29 after.
 The first round after a bulk load comes early by three eighths of an interval on average. `CheckpointSpacingTest` counts the requests of 1 to 120 partitions. Checkpoints that full memory causes are not spaced.
+
+### Pacing
+
+One checkpoint still takes a whole core for a quarter of a second, and three nodes on one machine may coincide. `CheckpointPacer` holds it to a third of a core by its thread's CPU time, so a thread that waits
+for a core pauses less. It stops pausing once memory, a low disk, another checkpoint, a change of leader or the replica's removal needs its end. Its pauses take at most a sixteenth of the time since the
+partition's previous checkpoint, and 2 s, so a bulk load has almost none. Ordered rows are written without pauses.
+
+One verified run each on an **idle machine**, at 300,000 events/s on eight cores, with 800,000 keys, 6 partitions and `log.max-replay = 1GiB`:
+
+| | p50, ms | p99 of two windows, ms | µs per event; of those, checkpoints |
+| --- | --- | --- | --- |
+| Spaced | 48.9 | 1,136; 129 | 20.8; 1.0 |
+| **Also paced** | 23.4 | 66; 59 | 23.2; 1.1 |
+
+**That is weak evidence.** The first run began its measurement with a backlog from the warm-up, which also enlarged its batches, and its vCPUs waited 2.1 s for their host against 0.6.
+On the busy machine, a build that switched pacing every 20 s showed nothing: seconds with and without a checkpoint had equal latencies, with maxima of about 360 ms, for a reason that we did not find.
+
+Pacing keeps rows frozen three times as long, so more changes copy their row. A snapshot may wait up to 2 s longer for its checkpoint. We measured neither.
 
 ## Patches
 
@@ -125,3 +143,9 @@ We also suspected that new objects evict everything else from the CPU's caches a
 | Direct I/O for segments | 0.25 ns per byte, and a restart would read its rows from the disk |
 | Followers keep young ordered rows in a hash table, where most are deleted again | An estimated 0.16 µs per event, and less with large entries |
 | The leader logs a bundle that it had to read, so that followers need not | An estimated 0.25 µs, for a new operation in the log. A plain write would only move the read to the checkpoint |
+
+## What stands in the way
+
+By the replay and the idle machine's figures, these changes save about 0.9 µs of 21: 0.27 on followers, 0.35 in checkpoints and 0.3 in the collector. **No cluster confirmed that sum**, since equal runs differ by more.
+A follower still takes 0.8 to 1.3 µs per record, by the machine's state, against a floor of 0.17. It is spread over LZ4, the rows' cache misses, ordered rows and cold reads, and none of the attempts above
+saves 1% of an event. Only [a replica that does not apply](follower-path.md#replicas-that-do-not-apply) would save more.
