@@ -12,6 +12,7 @@ under test.
 - [Fencing: the term, and a lease on top](fencing.md)
 - [The write-ahead log](write-ahead-log.md)
 - [Fsyncs on a commit's path](commit-fsyncs.md)
+- [Commit rounds](commit-rounds.md)
 - [Disk loss: rejoining as a non-voter](disk-loss.md)
 - [Handing leadership over](handover.md)
 - [Failing over without a timeout](failover.md)
@@ -30,6 +31,7 @@ under test.
 - [Materializing state on followers](follower-state.md)
 - [The followers' path](follower-path.md)
 - [What three replicas cost](replica-costs.md)
+- [What the state store and the followers cost](storage-costs.md)
 - [When checkpoints run](checkpoint-scheduling.md)
 - [Encoding records: full values or deltas, and compression](record-encoding.md)
 - [Invocation records: logical or physical](invocation-records.md)
@@ -43,19 +45,23 @@ under test.
 - [Classes of other languages and libraries, and vendors' JSON](foreign-values.md)
 - [The stored form of state](state-codec.md)
 - [Direct JSON for events and emits](direct-json.md)
+- [Plain JSON properties, and the rest of the leader's path](plain-properties.md)
 - [The encoding of arguments](text-encoding.md)
 
 ## Input and clients
 
 - [Input deduplication](input-deduplication.md)
 - [Positions are compared with their content (N3)](position-content.md)
+- [Used positions across partitions (CONN2-F7)](positions-across-partitions.md)
 - [The cost of small batches](producer-updates.md)
 - [Deferred entries and shared work of small batches](deferred-entries.md)
 - [Batching and failover in the client](client-batching.md)
+- [One write schedule for a node's clients](write-schedule.md)
 - [Memory that clients hold](client-memory.md)
 - [Handing a partition to another consumer (S1, N8)](consumer-handover.md)
 - [The identity of a cursor](cursor-identity.md)
 - [The HTTP API and observability](http-api.md)
+- [The cost of HTTP events and NDJSON lines](http-costs.md)
 - [Kafka connectors](kafka-connectors.md)
 - [Verifying Kafka's offsets and transactions](kafka-verification.md)
 - [Submit and tail](submit-and-tail.md)
@@ -64,10 +70,12 @@ under test.
 
 - [Work classes](work-classes.md)
 - [Overload: the collapse, and credit](credit.md)
+- [A light client behind a backlog](light-senders.md)
 - [Submit times and the input watermark](input-watermark.md)
 - [Timers](timers.md)
 - [Timers after an outage](timer-storm.md)
 - [Scheduling handlers](handler-scheduling.md)
+- [Threads and wake-ups](thread-wake-ups.md)
 - [Inline handlers or a virtual thread per invocation](handler-threads.md)
 - [One key's backlog](key-backlogs.md)
 - [Backlogs that outlasted a scenario](backlogs.md)
@@ -140,6 +148,9 @@ under test.
 - [The throughput of one key](hot-key-throughput.md)
 - [Workloads that the engine was not tuned for](other-workloads.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
+- [Cheaper nodes at low and at full load](speed-round.md)
+- [Sixty nodes after the work on packets and rounds](sixty-nodes.md)
+- [The JIT compiler after a start, and after a bulk load](jit-options.md)
 
 ## Testing and audits
 
