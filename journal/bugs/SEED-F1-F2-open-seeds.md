@@ -11,3 +11,6 @@ Model testers found these with `bin/simulate`. None is traced, and none has a te
 | 9300007 | `b17a136c` | The same | |
 
 Seeds 910001 to 910600 had no violation, shortly after `b17a136c`.
+
+At `3d97b67a`, seed 27012494 also has a timer 6.6 s late. Seed 27012357 ends the simulator itself: `HealthMonitor.findNeedlessElection` has no settled leadership for a partition
+of the placement. Whether that is the checker's error or a partition without a leader is not traced.
