@@ -1,24 +1,20 @@
 package dev.dockslip.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * One sink's records in partition 0 of a compacted topic: its checkpoint, the announcement of the
  * instance that started last, and its <em>reset record</em>. That one replaces a checkpoint that an
  * operator has deleted. It has the partition count and, after a stop at lost emits, the positions
- * up to which the topic agrees with the cluster.
+ * up to which the topic agrees with the cluster. Its <em>repair record</em> holds an {@link
+ * UnfinishedTransaction}.
  */
 final class CursorTopic {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final long FIRST_WINDOW_OFFSET_COUNT = 1024;
 
   /** Differs from every sink's key, which starts with {@code dockslip/}. */
@@ -38,6 +33,7 @@ final class CursorTopic {
 
   private static final String ANNOUNCEMENT_KEY_PREFIX = "dockslip-instance/";
   private static final String RESET_KEY_PREFIX = "dockslip-reset/";
+  private static final String REPAIR_KEY_PREFIX = "dockslip-repair/";
 
   /**
    * Bounds the search for an announcement by an instance that has committed. A successor repeats it
@@ -46,12 +42,16 @@ final class CursorTopic {
   private static final long ANNOUNCEMENT_WINDOW_OFFSET_COUNT = 8 * FIRST_WINDOW_OFFSET_COUNT;
 
   /** What the topic holds for the sink. */
-  record Contents(SinkCheckpoint checkpoint, boolean hasLaterInstance) {}
+  record Contents(
+      SinkCheckpoint checkpoint,
+      boolean hasLaterInstance,
+      @Nullable UnfinishedTransaction unfinishedTransaction) {}
 
   private final TopicPartition partition;
   private final byte[] key;
   private final byte[] announcementKey;
   private final byte[] resetKey;
+  private final byte[] repairKey;
   private final String sinkTopic;
   private final byte[] instanceId = UUID.randomUUID().toString().getBytes(UTF_8);
   private final KafkaClients clients;
@@ -65,6 +65,7 @@ final class CursorTopic {
     partition = new TopicPartition(settings.cursorTopic(), 0);
     sinkTopic = settings.topic();
     resetKey = (RESET_KEY_PREFIX + key).getBytes(UTF_8);
+    repairKey = (REPAIR_KEY_PREFIX + key).getBytes(UTF_8);
     this.key = key.getBytes(UTF_8);
     announcementKey = (ANNOUNCEMENT_KEY_PREFIX + key).getBytes(UTF_8);
     this.clients = clients;
@@ -72,12 +73,15 @@ final class CursorTopic {
 
   /** Announces this instance outside a transaction, which a predecessor could abort. */
   void announceInstance() throws InterruptedException {
+    announcementOffset = appendRecord(announcementKey, instanceId);
+  }
+
+  /** Writes a record outside a transaction, and returns its offset. */
+  private long appendRecord(byte[] recordKey, byte[] value) throws InterruptedException {
     KafkaProducer<byte[], byte[]> producer = clients.createProducer(null);
     try {
-      var record =
-          new ProducerRecord<>(
-              partition.topic(), partition.partition(), announcementKey, instanceId);
-      announcementOffset = KafkaRequests.awaitResult(producer.send(record)).offset();
+      var record = new ProducerRecord<>(partition.topic(), partition.partition(), recordKey, value);
+      return KafkaRequests.awaitResult(producer.send(record)).offset();
     } finally {
       producer.close(Duration.ZERO);
     }
@@ -128,103 +132,123 @@ final class CursorTopic {
     Node leader = producer.readLeader(partition);
     try (KafkaConsumer<byte[], byte[]> consumer =
         clients.createConsumer(Utils.formatAddress(leader.host(), leader.port()))) {
-      return readContents(consumer, barrierOffset + 1);
+      return readContents(new RangeReader(consumer, partition), barrierOffset + 1);
     }
   }
 
   /** Returns a committed checkpoint, possibly an earlier one, without waiting for transactions. */
   Contents readStableContents() {
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      return readContents(consumer, readEndOffset(consumer));
+      var reader = new RangeReader(consumer, partition);
+      return readContents(reader, reader.readEndOffset());
     }
   }
 
-  /** Like {@link #readStableContents}, without the search for an announcement or a reset record. */
+  /** Like {@link #readStableContents}, without the search for the sink's other records. */
   SinkCheckpoint readStableCheckpoint() {
     try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer()) {
-      consumer.assign(List.of(partition));
-      return readCheckpoint(consumer, key, readFirstOffset(consumer), readEndOffset(consumer));
+      var reader = new RangeReader(consumer, partition);
+      return decodeCheckpoint(
+          searchBackwards(reader, key, reader.readFirstOffset(), reader.readEndOffset()));
     }
   }
 
-  private long readFirstOffset(KafkaConsumer<byte[], byte[]> consumer) {
-    return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
+  /**
+   * Stores the transaction that is open at {@code openOffsets} for the next instance, since its
+   * abort hides its checkpoint. A transaction without a checkpoint was never committed.
+   *
+   * @return false if the last checkpoint is of an earlier release, and so does not identify its
+   *     transaction
+   */
+  boolean storeUnfinishedTransaction(Map<TopicPartition, Long> openOffsets)
+      throws InterruptedException {
+    long endOffset = appendRecord(BARRIER_KEY.getBytes(UTF_8), new byte[0]);
+    ConsumerRecord<byte[], byte[]> record;
+    try (KafkaConsumer<byte[], byte[]> consumer = clients.createUncommittedConsumer()) {
+      var reader = new RangeReader(consumer, partition);
+      record = searchBackwards(reader, key, reader.readFirstOffset(), endOffset);
+    }
+    if (record == null || record.value() == null) {
+      return true;
+    }
+    SinkCheckpoint checkpoint = decodeCheckpoint(record);
+    if (checkpoint.transaction() == null) {
+      return false;
+    }
+    var transaction = new UnfinishedTransaction(record.offset(), checkpoint);
+    if (transaction.hasRecordsAt(openOffsets, partition)) {
+      appendRecord(repairKey, transaction.encode());
+    }
+    return true;
   }
 
-  private long readEndOffset(KafkaConsumer<byte[], byte[]> consumer) {
-    return requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+  /** Returns the record that deletes the stored {@link UnfinishedTransaction}. */
+  ProducerRecord<byte[], byte[]> createRepairTombstone() {
+    return new ProducerRecord<>(partition.topic(), partition.partition(), repairKey, null);
   }
 
-  private Contents readContents(KafkaConsumer<byte[], byte[]> consumer, long endOffset) {
-    consumer.assign(List.of(partition));
-    long firstOffset = readFirstOffset(consumer);
+  private Contents readContents(RangeReader reader, long endOffset) {
+    long firstOffset = reader.readFirstOffset();
     long windowStart =
         Math.max(
             Math.max(firstOffset, announcementOffset + 1),
             hasCommitted ? endOffset - ANNOUNCEMENT_WINDOW_OFFSET_COUNT : 0);
     ConsumerRecord<byte[], byte[]> announcement =
-        findLastRecord(consumer, announcementKey, windowStart, endOffset);
-    SinkCheckpoint checkpoint = readCheckpoint(consumer, key, firstOffset, endOffset);
+        reader.findLastRecord(selectKey(announcementKey), windowStart, endOffset);
+    ConsumerRecord<byte[], byte[]> record = searchBackwards(reader, key, firstOffset, endOffset);
+    SinkCheckpoint checkpoint = decodeCheckpoint(record);
     if (checkpoint.equals(SinkCheckpoint.ABSENT)) {
-      SinkCheckpoint reset = readCheckpoint(consumer, resetKey, firstOffset, endOffset);
+      SinkCheckpoint reset =
+          decodeCheckpoint(searchBackwards(reader, resetKey, firstOffset, endOffset));
       checkpoint = sinkTopic.equals(reset.topic()) ? reset : checkpoint;
     }
     return new Contents(
-        checkpoint, announcement != null && !Arrays.equals(announcement.value(), instanceId));
+        checkpoint,
+        announcement != null && !Arrays.equals(announcement.value(), instanceId),
+        hasCommitted
+            ? null
+            : findUnfinishedTransaction(
+                reader, record == null ? firstOffset : record.offset(), endOffset));
+  }
+
+  /** A checkpoint or its deletion at {@code checkpointOffset} supersedes earlier transactions. */
+  private @Nullable UnfinishedTransaction findUnfinishedTransaction(
+      RangeReader reader, long checkpointOffset, long endOffset) {
+    ConsumerRecord<byte[], byte[]> record =
+        searchBackwards(reader, repairKey, checkpointOffset, endOffset);
+    if (record == null || record.value() == null) {
+      return null;
+    }
+    UnfinishedTransaction transaction = UnfinishedTransaction.decode(record.value());
+    return transaction.cursorOffset() >= checkpointOffset ? transaction : null;
+  }
+
+  private static SinkCheckpoint decodeCheckpoint(@Nullable ConsumerRecord<byte[], byte[]> record) {
+    return record == null || record.value() == null
+        ? SinkCheckpoint.ABSENT
+        : SinkCheckpoint.decode(record.value());
   }
 
   /**
    * Searches backwards, in windows of doubling size. Compaction leaves a day of commit markers in
    * the log, and an active sink's record is near its end.
    */
-  private SinkCheckpoint readCheckpoint(
-      KafkaConsumer<byte[], byte[]> consumer, byte[] recordKey, long firstOffset, long endOffset) {
+  private static @Nullable ConsumerRecord<byte[], byte[]> searchBackwards(
+      RangeReader reader, byte[] recordKey, long firstOffset, long endOffset) {
     long windowEnd = endOffset;
     for (long size = FIRST_WINDOW_OFFSET_COUNT; windowEnd > firstOffset; size *= 2) {
       long windowStart = Math.max(firstOffset, windowEnd - size);
       ConsumerRecord<byte[], byte[]> record =
-          findLastRecord(consumer, recordKey, windowStart, windowEnd);
+          reader.findLastRecord(selectKey(recordKey), windowStart, windowEnd);
       if (record != null) {
-        return record.value() == null
-            ? SinkCheckpoint.ABSENT
-            : SinkCheckpoint.decode(record.value());
+        return record;
       }
       windowEnd = windowStart;
     }
-    return SinkCheckpoint.ABSENT;
+    return null;
   }
 
-  private @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
-      KafkaConsumer<byte[], byte[]> consumer, byte[] recordKey, long startOffset, long endOffset) {
-    consumer.seek(partition, startOffset);
-    ConsumerRecord<byte[], byte[]> lastRecord = null;
-    long offset = startOffset;
-    long progressTimeNanos = System.nanoTime();
-    while (offset < endOffset) {
-      for (ConsumerRecord<byte[], byte[]> record : pollRecords(consumer)) {
-        if (Arrays.equals(record.key(), recordKey)) {
-          lastRecord = record;
-        }
-      }
-      long nextOffset = consumer.position(partition);
-      if (nextOffset > offset) {
-        offset = nextOffset;
-        progressTimeNanos = System.nanoTime();
-      } else if (System.nanoTime() - progressTimeNanos > PROGRESS_TIMEOUT.toNanos()) {
-        throw new TimeoutException(
-            "%s stayed at offset %d of %d for %d s: a transaction is open, or the broker is no longer its leader"
-                .formatted(partition, offset, endOffset, PROGRESS_TIMEOUT.toSeconds()));
-      }
-    }
-    return lastRecord;
-  }
-
-  private ConsumerRecords<byte[], byte[]> pollRecords(KafkaConsumer<byte[], byte[]> consumer) {
-    try {
-      return consumer.poll(POLL_TIMEOUT);
-    } catch (OffsetOutOfRangeException exception) {
-      throw new NotLeaderOrFollowerException(
-          "the broker that answers for " + partition + " lacks acknowledged offsets", exception);
-    }
+  private static Predicate<ConsumerRecord<byte[], byte[]>> selectKey(byte[] recordKey) {
+    return record -> Arrays.equals(record.key(), recordKey);
   }
 }

@@ -91,6 +91,13 @@ public class KafkaClients {
     return new KafkaConsumer<>(merged);
   }
 
+  /** Returns a consumer that also reads the records of open and aborted transactions. */
+  KafkaConsumer<byte[], byte[]> createUncommittedConsumer() {
+    Map<String, Object> merged = createConsumerProperties();
+    merged.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    return new KafkaConsumer<>(merged);
+  }
+
   BrokerClient createBrokerClient() {
     return new BrokerClient(new ConsumerConfig(createConsumerProperties()));
   }

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -37,19 +40,45 @@ final class SinkProducer implements AutoCloseable {
     closedConnections = ConnectionCounter.ofClosedConnections(producer.metrics());
   }
 
-  /** Fences the earlier producers, and checks that none has left {@code partitions} undecided. */
-  void initialize(Collection<TopicPartition> partitions) throws InterruptedException {
+  /**
+   * Fences the earlier producers, and returns the start offsets of a transaction that one has left
+   * undecided in {@code partitions}. Unless they are empty, no transaction may begin.
+   */
+  Map<TopicPartition, Long> initialize(Collection<TopicPartition> partitions)
+      throws InterruptedException {
     producer.initTransactions();
-    markers.checkNoOpenTransaction(partitions);
+    return markers.findUnmarkedOffsets(partitions);
   }
 
   /** Returns once {@code records} are committed in each of their partitions. */
   void commitRecords(List<ProducerRecord<byte[], byte[]>> records) throws InterruptedException {
-    endTransaction(sendRecords(records), producer::commitTransaction);
+    commitRecords(records, _ -> List.of());
+  }
+
+  /**
+   * Also commits the records that {@code cursorFactory} creates from the last offset of {@code
+   * records} in each partition, and returns those offsets.
+   */
+  SortedMap<Integer, Long> commitRecords(
+      List<ProducerRecord<byte[], byte[]>> records,
+      Function<SortedMap<Integer, Long>, List<ProducerRecord<byte[], byte[]>>> cursorFactory)
+      throws InterruptedException {
+    producer.beginTransaction();
+    List<Future<RecordMetadata>> results = sendRecords(records);
+    producer.flush();
+    SortedMap<Integer, Long> lastOffsets = new TreeMap<>();
+    for (Future<RecordMetadata> result : results) {
+      RecordMetadata metadata = KafkaRequests.awaitResult(result);
+      lastOffsets.put(metadata.partition(), metadata.offset());
+    }
+    results.addAll(sendRecords(cursorFactory.apply(lastOffsets)));
+    endTransaction(results, producer::commitTransaction);
+    return lastOffsets;
   }
 
   /** Writes and aborts {@code record}, and returns its offset. */
   long abortRecord(ProducerRecord<byte[], byte[]> record) throws InterruptedException {
+    producer.beginTransaction();
     List<Future<RecordMetadata>> results = sendRecords(List.of(record));
     long offset = KafkaRequests.awaitResult(results.getFirst()).offset();
     endTransaction(results, producer::abortTransaction);
@@ -58,7 +87,6 @@ final class SinkProducer implements AutoCloseable {
 
   private List<Future<RecordMetadata>> sendRecords(List<ProducerRecord<byte[], byte[]>> records)
       throws InterruptedException {
-    producer.beginTransaction();
     List<Future<RecordMetadata>> results = new ArrayList<>(records.size());
     for (ProducerRecord<byte[], byte[]> record : records) {
       Future<RecordMetadata> result = producer.send(record);

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +43,15 @@ final class TransactionMarkers {
   /** The poll interval is this fraction of the time that has passed. */
   private static final int POLL_INTERVAL_DIVISOR = 4;
 
+  /**
+   * The leaders of the highest known epochs.
+   *
+   * @param unconfirmedPartitions have an in-sync replica that has not answered. Kafka elects among
+   *     those, so that broker may be a later leader
+   */
+  private record Leaders(
+      Map<TopicPartition, Integer> leaderIds, Set<TopicPartition> unconfirmedPartitions) {}
+
   private final Admin admin;
   private final KafkaClients clients;
   private final String transactionalId;
@@ -73,26 +84,34 @@ final class TransactionMarkers {
   }
 
   /**
-   * Checks that no earlier transaction is open, once {@code initTransactions} has completed the
-   * last.
+   * Returns the start offsets of an earlier transaction that is still open, although {@code
+   * initTransactions} has completed the last.
    *
-   * @throws IllegalStateException if Kafka has not written its markers
+   * @throws TimeoutException if only brokers that may be former leaders report it
    */
-  void checkNoOpenTransaction(Collection<TopicPartition> partitions) throws InterruptedException {
+  Map<TopicPartition, Long> findUnmarkedOffsets(Collection<TopicPartition> partitions)
+      throws InterruptedException {
     long producerId =
         KafkaRequests.awaitResult(
                 admin.describeTransactions(Set.of(transactionalId)).description(transactionalId))
             .producerId();
-    Map<TopicPartition, Long> openOffsets =
-        awaitMarkers(
-            partitions,
-            () -> findLatestLeaderIds(partitions),
-            (_, state) -> state.producerId() == producerId);
-    if (!openOffsets.isEmpty()) {
-      throw new IllegalStateException(
-          "Kafka has completed a transaction of %s without its markers, so it is still open at offsets %s; abort it there with kafka-transactions.sh. If it is not open in the cursor topic, delete the sink's cursor too"
-              .formatted(transactionalId, openOffsets));
+    BiPredicate<TopicPartition, ProducerState> selector =
+        (_, state) -> state.producerId() == producerId;
+    Set<TopicPartition> openPartitions =
+        awaitMarkers(partitions, () -> findLatestLeaders(partitions).leaderIds(), selector)
+            .keySet();
+    if (openPartitions.isEmpty()) {
+      return Map.of();
     }
+    Leaders leaders = findLatestLeaders(openPartitions);
+    Map<TopicPartition, Long> openOffsets =
+        findOpenOffsets(openPartitions, leaders.leaderIds(), selector);
+    if (!Collections.disjoint(openOffsets.keySet(), leaders.unconfirmedPartitions())) {
+      throw new TimeoutException(
+          "a transaction seems open at offsets %s, but an in-sync replica that does not answer may have replaced the leader"
+              .formatted(openOffsets));
+    }
+    return openOffsets;
   }
 
   /** Returns the start offsets of the selected transactions that are open after the timeout. */
@@ -116,15 +135,17 @@ final class TransactionMarkers {
   }
 
   /** Asks every broker that answers, and takes each partition's leader of the highest epoch. */
-  private Map<TopicPartition, Integer> findLatestLeaderIds(Collection<TopicPartition> partitions)
+  private Leaders findLatestLeaders(Collection<TopicPartition> partitions)
       throws InterruptedException {
     List<String> topics = partitions.stream().map(TopicPartition::topic).distinct().toList();
     List<PartitionMetadata> answers = new ArrayList<>();
+    Set<Integer> answeringBrokerIds = new HashSet<>();
     try (MetadataReader reader = clients.createMetadataReader()) {
       for (Node broker : KafkaRequests.awaitResult(admin.describeCluster().nodes())) {
         try {
           topics.forEach(
               topic -> answers.addAll(reader.readTopic(broker, topic).partitionMetadata()));
+          answeringBrokerIds.add(broker.id());
         } catch (RetriableException exception) {
           LOGGER.warn("Failed to ask broker {} for leaders: {}", broker, exception.toString());
         }
@@ -132,10 +153,16 @@ final class TransactionMarkers {
     }
     answers.sort(Comparator.comparingInt(answer -> answer.leaderEpoch.orElse(-1)));
     Map<TopicPartition, Integer> leaderIds = new HashMap<>();
+    Set<TopicPartition> unconfirmedPartitions = new HashSet<>();
     for (PartitionMetadata answer : answers) {
       leaderIds.compute(answer.topicPartition, (_, _) -> answer.leaderId.orElse(null));
+      if (answeringBrokerIds.containsAll(answer.inSyncReplicaIds)) {
+        unconfirmedPartitions.remove(answer.topicPartition);
+      } else {
+        unconfirmedPartitions.add(answer.topicPartition);
+      }
     }
-    return leaderIds;
+    return new Leaders(leaderIds, unconfirmedPartitions);
   }
 
   private Map<TopicPartition, Long> findOpenOffsets(

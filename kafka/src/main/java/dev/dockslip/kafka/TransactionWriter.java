@@ -17,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -52,6 +53,9 @@ final class TransactionWriter implements AutoCloseable {
 
   /** Whether the next transaction of {@link #writeBatches} has a reset record without positions. */
   private boolean replacesResetRecord;
+
+  /** Whether that transaction deletes the repair record, which {@link #checkpoint} replaces. */
+  private boolean deletesRepairRecord;
 
   @FunctionalInterface
   private interface Transaction {
@@ -163,18 +167,24 @@ final class TransactionWriter implements AutoCloseable {
             clients.createProducer(transactionalId),
             new TransactionMarkers(admin, clients, transactionalId));
     producer = newProducer;
-    newProducer.initialize(partitions);
+    checkNoOpenTransaction(newProducer.initialize(partitions));
     CursorTopic.Contents contents = cursorTopic.readLatestContents(newProducer);
     checkNotSuperseded(contents);
     SinkCheckpoint stored = contents.checkpoint();
     checkSameTopic(stored);
     if (!cursorTopic.hasCommitted()) {
+      if (contents.unfinishedTransaction() != null) {
+        stored = contents.unfinishedTransaction().readRepairedCheckpoint(clients);
+        checkSameTopic(stored);
+        deletesRepairRecord = true;
+      }
       checkpoint =
           new SinkCheckpoint(
               stored.epoch() + 1,
               stored.positions(),
               selectPartitionCount(stored, partitionCount),
-              settings.topic());
+              settings.topic(),
+              stored.writtenEmits());
       replacesResetRecord |=
           stored.epoch() == 0
               || stored.topic() == null
@@ -186,6 +196,21 @@ final class TransactionWriter implements AutoCloseable {
       checkpoint = stored;
     }
     return newProducer;
+  }
+
+  private void checkNoOpenTransaction(Map<TopicPartition, Long> openOffsets)
+      throws InterruptedException {
+    if (!openOffsets.isEmpty()) {
+      boolean isRepairable = cursorTopic.storeUnfinishedTransaction(openOffsets);
+      throw new IllegalStateException(
+          "Kafka has completed a transaction of %s without its markers, so it is still open at offsets %s; abort it there with kafka-transactions.sh. %s"
+              .formatted(
+                  transactionalId,
+                  openOffsets,
+                  isRepairable
+                      ? "Then start the sink, which writes the aborted emits again"
+                      : "If it is not open in the cursor topic, delete the sink's cursor too"));
+    }
   }
 
   /** Another count would move keys, whose new records could be read before their old ones. */
@@ -214,6 +239,7 @@ final class TransactionWriter implements AutoCloseable {
   private void commitBatches(SinkProducer transaction, List<EmitBatch<byte[]>> batches)
       throws InterruptedException {
     SortedMap<Integer, Position> nextPositions = new TreeMap<>(checkpoint.positions());
+    SortedMap<Integer, Position> previousPositions = new TreeMap<>();
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (EmitBatch<byte[]> batch : batches) {
       Position previous = Position.of(batch.previousCursor());
@@ -221,8 +247,11 @@ final class TransactionWriter implements AutoCloseable {
       Position stored = nextPositions.getOrDefault(batch.partition(), previous);
       if (stored.equals(previous)) {
         for (Emitted<byte[]> emit : batch.emits()) {
-          records.add(createRecord(emit));
+          if (!checkpoint.hasWritten(emit)) {
+            records.add(createRecord(emit));
+          }
         }
+        previousPositions.putIfAbsent(batch.partition(), previous);
         nextPositions.put(batch.partition(), next);
       } else if (!stored.equals(next)) {
         throw new IllegalStateException(
@@ -230,15 +259,29 @@ final class TransactionWriter implements AutoCloseable {
                 .formatted(batch.partition(), previous.sequence(), stored.sequence()));
       }
     }
-    SinkCheckpoint nextCheckpoint = checkpoint.withPositions(nextPositions);
+    Function<SortedMap<Integer, Long>, SinkCheckpoint> checkpointFactory =
+        lastOffsets ->
+            checkpoint.advanceTo(
+                nextPositions, new SinkCheckpoint.Transaction(previousPositions, lastOffsets));
+    checkpoint =
+        checkpointFactory.apply(
+            transaction.commitRecords(
+                records, checkpointFactory.andThen(this::createCursorRecords)));
+    replacesResetRecord = false;
+    deletesRepairRecord = false;
+    cursorTopic.recordCommit();
+  }
+
+  private List<ProducerRecord<byte[], byte[]>> createCursorRecords(SinkCheckpoint nextCheckpoint) {
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     if (replacesResetRecord) {
       records.add(cursorTopic.createResetRecord(checkpoint, Collections.emptySortedMap()));
     }
+    if (deletesRepairRecord) {
+      records.add(cursorTopic.createRepairTombstone());
+    }
     records.add(cursorTopic.createRecord(nextCheckpoint));
-    transaction.commitRecords(records);
-    checkpoint = nextCheckpoint;
-    replacesResetRecord = false;
-    cursorTopic.recordCommit();
+    return records;
   }
 
   private ProducerRecord<byte[], byte[]> createRecord(Emitted<byte[]> emit) {

@@ -18,10 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,7 +27,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,8 +49,6 @@ class KafkaFaultTest {
   private final KafkaFixture fixture;
   private final List<ChildProcess> connectors = new ArrayList<>();
   private final Map<String, Long> updateCounts = new HashMap<>();
-  private final Set<String> emitIds = new HashSet<>();
-  private final Set<String> repeatableEmitIds = new HashSet<>();
   private final AtomicLong roundCount = new AtomicLong();
   private final AtomicBoolean isSending = new AtomicBoolean(true);
   private KafkaConsumer<byte[], byte[]> reader;
@@ -127,30 +122,12 @@ class KafkaFaultTest {
     }
   }
 
-  /** Takes the steps of the manual, after which the emits written so far may be repeated. */
+  /** Takes the steps of the manual. */
   private void followAbortProcedure() throws Exception {
-    var cursorPartition = new TopicPartition("dockslip-cursors", 0);
     for (TopicPartition partition : LocalBroker.listPartitions(OUTPUT_TOPIC, PARTITION_COUNT)) {
       fixture.abortOpenTransaction(partition);
     }
-    if (!fixture.abortOpenTransaction(cursorPartition)) {
-      String transactionalId =
-          "dockslip/%s/%s/updates"
-              .formatted(fixture.client.getPlacement().clusterId(), OUTPUT_TOPIC);
-      try (var producer = fixture.broker.getClients().createProducer(null)) {
-        producer
-            .send(
-                new ProducerRecord<>(
-                    cursorPartition.topic(), 0, transactionalId.getBytes(UTF_8), null))
-            .get();
-      }
-    }
-    var endOffsets = reader.endOffsets(reader.assignment());
-    while (endOffsets.keySet().stream()
-        .anyMatch(partition -> reader.position(partition) < endOffsets.get(partition))) {
-      checkNextUpdates();
-    }
-    repeatableEmitIds.addAll(emitIds);
+    fixture.abortOpenTransaction(new TopicPartition("dockslip-cursors", 0));
     startConnector();
   }
 
@@ -217,9 +194,7 @@ class KafkaFaultTest {
   private void checkNextUpdates() {
     for (ConsumerRecord<byte[], byte[]> record : reader.poll(Duration.ofMillis(100))) {
       String key = new String(record.key(), UTF_8);
-      String emitId = new String(record.headers().lastHeader("dockslip-emit").value(), UTF_8);
-      if (key.startsWith(KEY_PREFIX) && !repeatableEmitIds.remove(emitId)) {
-        emitIds.add(emitId);
+      if (key.startsWith(KEY_PREFIX)) {
         long count = updateCounts.merge(key, 1L, Long::sum);
         ShipmentUpdate update = KafkaFixture.decodeUpdate(record);
         assertThat(update.eventCount()).as(key).isEqualTo(count);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
 import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
@@ -49,6 +51,7 @@ class TransactionMarkersTest {
   private final TopicPartition partition = new TopicPartition(topic, 0);
   private final ProducerRecord<byte[], byte[]> record =
       new ProducerRecord<>(topic, "one".getBytes(UTF_8));
+  private boolean isLeaderReachable = true;
 
   TransactionMarkersTest(KafkaFixture fixture) throws InterruptedException {
     this.fixture = fixture;
@@ -63,7 +66,7 @@ class TransactionMarkersTest {
         var producer =
             new SinkProducer(
                 fixture.broker.getClients().createProducer(topic), createMarkers(admin))) {
-      producer.initialize(List.of(partition));
+      assertThat(producer.initialize(List.of(partition))).isEmpty();
       producer.commitRecords(List.of(record));
     }
 
@@ -78,8 +81,20 @@ class TransactionMarkersTest {
       producer.beginTransaction();
       producer.send(record).get();
 
-      assertThatThrownBy(() -> createMarkers(admin).checkNoOpenTransaction(List.of(partition)))
-          .hasMessageContainingAll("without its markers", partition + "=0");
+      assertThat(createMarkers(admin).findUnmarkedOffsets(List.of(partition)))
+          .isEqualTo(Map.of(partition, 0L));
+    }
+  }
+
+  @Test
+  void retriesIfOnlyTheFormerLeaderAnswers() throws Exception {
+    long producerId = fixture.admin.fenceProducers(List.of(topic)).producerId(topic).get();
+    var openState = new ProducerState(producerId, 0, 0, 0, OptionalInt.empty(), OptionalLong.of(0));
+    isLeaderReachable = false;
+    try (Admin admin = createAdmin(List.of(openState))) {
+      assertThatThrownBy(() -> createMarkers(admin).findUnmarkedOffsets(List.of(partition)))
+          .isInstanceOf(RetriableException.class)
+          .hasMessageContaining("may have replaced the leader");
     }
   }
 
@@ -132,7 +147,7 @@ class TransactionMarkersTest {
     return new MetadataReader(configuration) {
       @Override
       TopicMetadata readTopic(Node broker, String topicName) {
-        if (broker.equals(UNREACHABLE_BROKER)) {
+        if (broker.equals(UNREACHABLE_BROKER) || (broker.id() == LEADER_ID && !isLeaderReachable)) {
           throw new NetworkException("broker " + broker + " is not connected");
         }
         // Each of the others reports itself as the leader.
@@ -142,8 +157,8 @@ class TransactionMarkersTest {
                 partition,
                 Optional.of(broker.id()),
                 Optional.of(broker.equals(STALE_BROKER) ? 4 : 5),
-                List.of(),
-                List.of(),
+                List.of(LEADER_ID, STALE_BROKER.id()),
+                List.copyOf(new TreeSet<>(List.of(LEADER_ID, broker.id()))),
                 List.of());
         return new TopicMetadata(Errors.NONE, topicName, false, List.of(metadata));
       }
