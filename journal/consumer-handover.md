@@ -33,3 +33,9 @@ runs apart, and that record is a cursor store. The same holds for an instance th
 from a crashed one. Such a consumer therefore repeats, never skips, and `(partition, sequence)` identifies each repeat.
 
 The tutorial, the project template, the demo and the examples all use a cursor store.
+
+## A close during an outage
+
+A closing instance gave up its last acknowledgement after 5 s, so a restart of the cluster made a graceful close repeat emits. Without a cursor store it now waits for 5 minutes, as a producer's
+`close` does by default. No timeout at all would hang a program whose cluster is gone for good. Continuing in the background after `close` returns would help only a process that does not exit.
+The cost is that longer wait, for which `ConsumerHandoverTest.closeEndsARebalanceThatAnOutageHasInterrupted` has a new bound. Test: `closeDuringAnOutageRepeatsNothing`.

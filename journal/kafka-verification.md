@@ -40,6 +40,10 @@ The first build had no digest before the first record, so the audit found that a
 digest is now committed before the first token is stored, and its absence stops the source.
 The price is a permission for the group, and a source that waits while the group has no coordinator.
 
+**A consumer group that is newer than the topic** (open) hides the rollback, and leaves the leader epoch and the last record as evidence. Take two logs that differ in one record which the source does not read
+again: every answer that it gets is the same, so it continues in both or stops in both. Only reading all records is exact. Comparing the last batch's producer id and sequence would catch a replay with equal
+timestamps, but needs raw fetches, misses producers without idempotence, and would take a compaction for a restore; it was not built. `RestoredBrokerTest.stopsIfItsConsumerGroupIsNewerThanTheRestoredTopic` is an expected failure.
+
 ## N9: compaction
 
 Compaction leaves gaps that look like aborted records, so a loss cannot be detected. A compacted topic is refused unless

@@ -47,3 +47,18 @@ one had all brokers as bootstrap servers.
 sending markers before its own listener was open. That stop is the documented behavior, so the test was wrong to exclude it. It now pauses the connector
 until no transaction is decided and unfinished, kills the broker, and resumes the connector during the outage. Open transactions and unanswered requests
 still meet the kill.
+
+## The abort repeated records
+
+The manual's steps after the stop were exact only if every partition lacked its marker. Otherwise the sink resumed from an earlier cursor, and wrote
+the committed part again. [The repair of an unfinished transaction](../unfinished-transactions.md) skips that part.
+
+**Test.** `UnfinishedTransactionTest`. `KafkaFaultTest` no longer allows repeats after the abort (J50).
+
+## J9: only the former leader answers
+
+A sink that reached only a cut-off former leader reported that broker's open transaction, and invited a needless abort. Kafka elects a leader among the in-sync
+replicas. So the report now needs an answer from each of them, in the metadata of the highest known epoch, and the sink retries until then. Requiring that for
+every start was rejected: a sink that reaches all leaders, but not some follower, would never write.
+
+**Test.** `TransactionMarkersTest.retriesIfOnlyTheFormerLeaderAnswers`, with a stub as the former leader.

@@ -11,3 +11,8 @@ Test: `BufferedInputTest.closedClientOfASourceLeavesFiringsIncomplete`.
 conflict at those offsets stopped it. It now waits for the comparisons before it submits the first record at or above the resume position, and
 again at the highest submitted position. Between those two, a record that one partition lacks can still be applied before another reports a conflict.
 Test: `SourceTruncationTest.appliesNoRecordThatFollowsAReplacedOffset`.
+
+**The rest of SOURCE-F2.** A restore replaces a suffix of the log, so the record at the highest submitted position is replaced if any is. The source now has the cluster compare that
+record first, through `Producer.hasConflict`, which applies nothing and needs format 5. Submitting it first would settle the gaps below it. Stopping the producer at its first conflict would still apply a
+record in an earlier gap, and waiting for each record's outcome would take a round trip for each of up to a second's records. If the last record is identical in both logs, the conflict is found as before.
+Test: `SourceTruncationTest.appliesNoRecordThatPrecedesAReplacedOneWhichAnotherPartitionHas`.

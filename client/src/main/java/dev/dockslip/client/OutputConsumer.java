@@ -31,7 +31,8 @@ public final class OutputConsumer implements AutoCloseable {
 
   /**
    * Lets running handlers return, acknowledges their batches, and hands the partitions to the other
-   * instances. Returns {@link #getTermination}.
+   * instances. In an outage, it tries to acknowledge for 5 minutes, or for 5 s with a cursor store.
+   * Returns {@link #getTermination}.
    */
   public CompletableFuture<Void> closeAsync() {
     loop.execute(member::close);

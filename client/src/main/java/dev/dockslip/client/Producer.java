@@ -206,6 +206,23 @@ public final class Producer implements AutoCloseable {
   }
 
   /**
+   * Returns whether an earlier instance has submitted another event at the position of {@code
+   * submission}, without submitting it. The result is false if no checksum is kept, or the cluster
+   * has format 4. The future fails after the delivery timeout.
+   */
+  public CompletableFuture<Boolean> hasConflict(Submission submission) {
+    Ranges.checkRange("position", submission.position(), 1L, Long.MAX_VALUE);
+    var comparison =
+        new InputComparison(
+            router, session.getIdentity(), submission, session.getSettings().deliveryTimeout());
+    return router
+        .getLoop()
+        .<CompletableFuture<Boolean>>startOperation(
+            started -> started.complete(comparison.findConflict()))
+        .thenCompose(result -> result);
+  }
+
+  /**
    * Declares that this producer's source lags, and may still hold events from {@code time} on.
    * Until the next call, and until the inputs submitted meanwhile have been accepted, no timer
    * fires with a later {@linkplain dev.dockslip.api.FiredTimer#inputWatermark input watermark}.

@@ -33,6 +33,11 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   /** How long a closing instance tries to acknowledge, and then to leave the member list. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * Without a cursor store, the next owner repeats what a closing instance fails to acknowledge.
+   */
+  private static final Duration FINAL_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMinutes(5);
+
   private final Router router;
   private final ClientLoop loop;
   private final Delivery<?> delivery;
@@ -98,7 +103,11 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     if (readers.isEmpty()) {
       leave();
     } else {
-      List.copyOf(readers.values()).forEach(reader -> reader.close(RELEASE_TIMEOUT));
+      Duration timeout =
+          delivery.cursorStore() == null && failure == null
+              ? FINAL_ACKNOWLEDGEMENT_TIMEOUT
+              : RELEASE_TIMEOUT;
+      List.copyOf(readers.values()).forEach(reader -> reader.close(timeout));
     }
   }
 

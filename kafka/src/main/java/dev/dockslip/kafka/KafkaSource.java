@@ -239,9 +239,25 @@ final class KafkaSource implements Connector {
     adoptLeaderEpochs(
         /* mayHaveStaleEpoch= */ isFirstRun && settings.start() == SourceSettings.Start.LATEST);
     commitDigests();
+    checkLastSubmittedRecords();
     storePositions(partitions.subList(1, partitions.size())).join();
     partitions.getFirst().storePosition().join();
     hasStoredTokens = true;
+  }
+
+  private void checkLastSubmittedRecords() throws InterruptedException {
+    KafkaRequests.retryRequest(
+        "compare the last records of topic " + settings.topic(),
+        stopRequest,
+        () -> {
+          try (KafkaConsumer<byte[], byte[]> reader = clients.createConsumer()) {
+            partitions.forEach(
+                partition ->
+                    partition.checkLastSubmittedRecord(
+                        () -> new RangeReader(reader, partition.getTopicPartition())));
+          }
+          return true;
+        });
   }
 
   /**

@@ -37,6 +37,13 @@ final class RangeReader {
     return requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
   }
 
+  /** Returns the record at {@code offset}, unless it is deleted, aborted or a marker. */
+  @Nullable ConsumerRecord<byte[], byte[]> findRecord(long offset) {
+    return offset < readFirstOffset()
+        ? null
+        : findLastRecord(record -> record.offset() == offset, offset, offset + 1);
+  }
+
   /** Reads from {@code startOffset} to at least {@code endOffset}, and returns the last match. */
   @Nullable ConsumerRecord<byte[], byte[]> findLastRecord(
       Predicate<ConsumerRecord<byte[], byte[]>> selector, long startOffset, long endOffset) {

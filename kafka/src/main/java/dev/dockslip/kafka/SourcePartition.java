@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,6 +177,48 @@ final class SourcePartition {
     end.leaderEpoch().ifPresent(epoch -> leaderEpoch = LeaderEpoch.ofCurrentLeader(epoch));
   }
 
+  /**
+   * Compares the last record that an earlier instance has submitted above its resume position. The
+   * cluster may lack records before that one, which must not apply if Kafka has replaced them.
+   */
+  void checkLastSubmittedRecord(Supplier<RangeReader> readerFactory) {
+    if (skipsTruncationCheck || submittedEndOffset <= resumeOffset) {
+      return;
+    }
+    long offset = submittedEndOffset - 1;
+    RangeReader reader = readerFactory.get();
+    long endOffset = reader.readEndOffset();
+    if (endOffset <= offset) {
+      if (endOffset < resumeOffset) {
+        // The first poll finds out whether the log was truncated.
+        return;
+      }
+      throw new OffsetNotAvailableException(
+          "%s ends at offset %d, before the source's offset %d: the broker is no longer its leader, or Kafka has lost records"
+              .formatted(topicPartition, endOffset, submittedEndOffset));
+    }
+    ConsumerRecord<byte[], byte[]> record = reader.findRecord(offset);
+    if (record == null) {
+      return;
+    }
+    Submission submission;
+    try {
+      submission = createSubmission(record);
+    } catch (IllegalArgumentException _) {
+      // An invalid record has no input, and so no checksum.
+      return;
+    }
+    if (producer.hasConflict(submission).join()) {
+      throw createReplacementException(offset);
+    }
+  }
+
+  private Submission createSubmission(ConsumerRecord<byte[], byte[]> record) {
+    return Submission.ofBytes(
+            settings.keyType(), decodeKey(record.key()), requireValue(record.value()))
+        .withPosition(record.offset() + 1);
+  }
+
   /** Sets where a first run begins. */
   void startAt(long offset) {
     digest = null;
@@ -231,9 +275,7 @@ final class SourcePartition {
     skipTo(offset);
     Submission submission;
     try {
-      submission =
-          Submission.ofBytes(
-              settings.keyType(), decodeKey(record.key()), requireValue(record.value()));
+      submission = createSubmission(record);
     } catch (IllegalArgumentException exception) {
       if (offset >= resumeOffset) {
         invalidRecordPolicy.handleRecord(record, requireNonNull(exception.getMessage()));
@@ -242,9 +284,7 @@ final class SourcePartition {
       return;
     }
     CompletableFuture<Void> handling =
-        producer
-            .submit(submission.withPosition(offset + 1))
-            .thenAccept(outcome -> handleOutcome(offset, outcome));
+        producer.submit(submission).thenAccept(outcome -> handleOutcome(offset, outcome));
     long rereadEndOffset = offset < resumeOffset ? resumeOffset : submittedEndOffset;
     if (offset < rereadEndOffset) {
       comparisons = CompletableFuture.allOf(comparisons, handling);

@@ -59,10 +59,7 @@ record UnfinishedTransaction(long cursorOffset, SinkCheckpoint checkpoint) {
               (partition, offset) -> {
                 var reader =
                     new RangeReader(consumer, new TopicPartition(checkpoint.topic(), partition));
-                if (reader.readFirstOffset() <= offset
-                    && reader.findLastRecord(
-                            record -> record.offset() == offset, offset, offset + 1)
-                        != null) {
+                if (reader.findRecord(offset) != null) {
                   committedPartitions.add(partition);
                 }
               });

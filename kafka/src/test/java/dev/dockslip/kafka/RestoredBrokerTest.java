@@ -3,6 +3,7 @@ package dev.dockslip.kafka;
 import static dev.dockslip.kafka.KafkaFixture.sendPings;
 
 import dev.dockslip.kafka.local.LocalBroker;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -161,6 +163,27 @@ class RestoredBrokerTest {
         pollLock.unlock();
       }
 
+      source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(topic) > 4);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "EDGE-F4", message = "the connector has continued")
+  void stopsIfItsConsumerGroupIsNewerThanTheRestoredTopic() throws Exception {
+    try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
+      source.expectWhileRunning("4 events", () -> fixture.readEventCount(topic) == 4);
+    }
+    String groupId = "dockslip/" + fixture.client.getPlacement().clusterId() + "/" + topic;
+    Map<TopicPartition, OffsetAndMetadata> offsets;
+    try (var admin = broker.getClients().createAdmin()) {
+      offsets = admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata().get();
+    }
+    restoreBroker();
+    try (var admin = broker.getClients().createAdmin()) {
+      admin.alterConsumerGroupOffsets(groupId, offsets).all().get();
+    }
+
+    try (var source = RunningConnector.startSource(topic, fixture.client, broker.getClients())) {
       source.expectFailure("Kafka has lost records", () -> fixture.readEventCount(topic) > 4);
     }
   }

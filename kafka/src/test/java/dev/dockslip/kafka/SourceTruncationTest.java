@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request.ListUsedPositions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
@@ -206,6 +209,39 @@ class SourceTruncationTest {
     Producer producer =
         fixture.client.openProducer(ProducerSettings.named("kafka/" + topic + "/" + topic + "/0"));
     producer.advancePosition(3, producer.findToken().orElseThrow()).join();
+    KafkaFixture.sendPings(fixture.broker, topic, 0, 4);
+
+    expectTruncation(topic);
+
+    assertThat(fixture.readEventCount(topic)).isEqualTo(1);
+  }
+
+  @Test
+  void appliesNoRecordThatPrecedesAReplacedOneWhichAnotherPartitionHas()
+      throws InterruptedException {
+    String topic = "resent-offsets";
+    fixture.broker.createTopic(topic, 1);
+    KafkaFixture.sendPings(fixture.broker, topic, 0, 1);
+    expectEventCount(topic, 1);
+    KafkaFixture.waitUntil(
+        () ->
+            fixture.client.getPlacement().formatVersion() >= ListUsedPositions.MIN_FORMAT_VERSION);
+    Placement placement = fixture.client.getPlacement();
+    String otherKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "resent-" + index)
+            .filter(key -> placement.findPartition(key).id() != placement.findPartition(topic).id())
+            .findFirst()
+            .orElseThrow();
+    // A source that was killed before the inputs at the offsets 1 and 2 arrived leaves this one.
+    fixture
+        .client
+        .openProducer(ProducerSettings.named("kafka/" + topic + "/" + topic + "/0"))
+        .submit(
+            Submission.ofBytes(
+                    "shipment", otherKey, KafkaFixture.createPing(topic, otherKey, "lost").value())
+                .withPosition(4))
+        .join();
     KafkaFixture.sendPings(fixture.broker, topic, 0, 4);
 
     expectTruncation(topic);

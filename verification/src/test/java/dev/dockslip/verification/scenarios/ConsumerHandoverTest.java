@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers without a cursor store hand their partitions over without repeating an emit. */
 class ConsumerHandoverTest extends SimulatedScenario {
@@ -90,9 +91,30 @@ class ConsumerHandoverTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(30));
 
     var closing = first.closeAsync();
-    runFor(Duration.ofSeconds(11));
+    runFor(Duration.ofMinutes(5).plusSeconds(6));
 
     assertThat(closing).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 60})
+  void closeDuringAnOutageRepeatsNothing(int outageSeconds) {
+    startCluster();
+    Duration handlerDuration = Duration.ofSeconds(1);
+    SimulatedClient process = new SimulatedClient(cluster, CLIENT_HOST + "first");
+    OutputConsumer first = subscribe(process, handlerDuration);
+    runFor(handlerDuration.multipliedBy(partitionCount + 2L));
+    submitRounds(2);
+
+    cluster.getNodes().forEach(node -> node.kill());
+    var closing = first.closeAsync().thenRun(() -> simulator.schedule(0, process::kill));
+    runFor(handlerDuration.multipliedBy(partitionCount).plusSeconds(outageSeconds));
+    cluster.getNodes().forEach(node -> node.start());
+    subscribe(new SimulatedClient(cluster, CLIENT_HOST + "second"), handlerDuration);
+
+    waitUntil("the first instance has closed", closing::isDone);
+    runFor(handlerDuration.multipliedBy(4L * partitionCount));
+    assertThat(handledEmits).doesNotHaveDuplicates().hasSize(roundCount * KEYS.size());
   }
 
   @Test
