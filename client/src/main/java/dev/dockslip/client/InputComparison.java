@@ -4,27 +4,34 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Compares one event with an earlier instance's input at its position, and applies nothing. */
 record InputComparison(
     Router router, ProducerIdentity identity, Submission submission, Duration timeout) {
-  /** Returns whether a partition has another event there. Runs on the event loop. */
-  CompletableFuture<Boolean> findConflict() {
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+  /** Returns the partitions that may have the position's checksum. Runs on the event loop. */
+  List<Integer> listPartitions() {
     if (router.getPlacement().formatVersion() < Request.ListUsedPositions.MIN_FORMAT_VERSION) {
-      return result;
+      return List.of();
     }
-    for (var state : new TreeMap<>(identity.partitionStates()).entrySet()) {
-      if (state.getValue().lastPosition() >= submission.position()) {
-        result = result.thenCombine(findConflict(state.getKey()), Boolean::logicalOr);
-      }
+    return identity.partitionStates().entrySet().stream()
+        .filter(state -> state.getValue().lastPosition() >= submission.position())
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns whether one of {@code partitions} has another event at the position. */
+  CompletableFuture<Boolean> findConflict(List<Integer> partitions) {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    for (int partition : partitions) {
+      result = result.thenCombine(compareOnPartition(partition), Boolean::logicalOr);
     }
     return result;
   }
 
-  private CompletableFuture<Boolean> findConflict(int partition) {
+  private CompletableFuture<Boolean> compareOnPartition(int partition) {
     long position = submission.position();
     var input =
         new Request.ComparedInput(

@@ -7,6 +7,7 @@ import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.PositionToken;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -217,9 +218,8 @@ public final class Producer implements AutoCloseable {
             router, session.getIdentity(), submission, session.getSettings().deliveryTimeout());
     return router
         .getLoop()
-        .<CompletableFuture<Boolean>>startOperation(
-            started -> started.complete(comparison.findConflict()))
-        .thenCompose(result -> result);
+        .<List<Integer>>startOperation(result -> result.complete(comparison.listPartitions()))
+        .thenCompose(comparison::findConflict);
   }
 
   /**

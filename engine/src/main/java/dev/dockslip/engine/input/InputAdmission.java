@@ -22,15 +22,18 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the inputs of producers' batches one at a time, in arrival order. A producer's position
  * advances in the same log entry that holds the input, so a position identifies duplicates. Only
- * {@link LightRequests} overtake others.
+ * {@link LightRequests} and {@link QueueSlices} let requests overtake others.
  */
 public final class InputAdmission {
   /** Input, or an {@code OpenProducer}, which must not overtake the batches it fences. */
@@ -44,7 +47,17 @@ public final class InputAdmission {
       long senderRequestIndex,
       QueuedArrivals.Arrival arrival,
       List<KeyId> keyIds,
-      KeyLoader.Batch keyBatch) {}
+      KeyLoader.Batch keyBatch) {
+    /** Returns the producer that the request uses or opens, or null for a single event. */
+    @Nullable String getProducerName() {
+      return switch (request) {
+        case Request.Produce batch -> batch.producer();
+        case Request.OpenProducer open -> open.producer();
+        case Request.OpenNamedProducer open -> open.producer();
+        default -> null;
+      };
+    }
+  }
 
   private record SuspendedBatch(
       ProducerRow producer, List<Input> inputs, int inputIndex, int newInputCount) {}
@@ -59,17 +72,21 @@ public final class InputAdmission {
   private final PartitionQuota partitionQuota;
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private final LightRequests lightRequests;
+  private final QueueSlices slices;
   private final QueuedArrivals arrivals;
   private final CreditIssuer credits;
   private final BatchResponses responses;
   private final ErasedInputs erasedInputs;
   private long queuedBytes;
 
-  /** The oldest request's progress, while light ones interrupt it. */
-  private @Nullable SuspendedBatch suspendedBatch;
+  /** The progress of the requests that others have interrupted. */
+  private final Map<QueuedArrivals.Arrival, SuspendedBatch> suspendedBatches = new HashMap<>();
 
   /** Whether the head of the queue has overtaken other requests. */
   private boolean isHeadOvertaking;
+
+  /** Whether it has done so only for a time slice. */
+  private boolean isHeadPreemptible;
 
   /** How many of the next inputs have their rows in the CPU cache. */
   private int prefetchedKeyCount;
@@ -101,6 +118,7 @@ public final class InputAdmission {
     this.partitionQuota = partitionQuota;
     this.arrivals = arrivals;
     lightRequests = new LightRequests(queue, arrivals);
+    slices = new QueueSlices(queue, arrivals, context.host()::getNanoTime);
     responses = new BatchResponses(context);
     erasedInputs = ErasedInputs.load(context.journal());
     credits =
@@ -176,6 +194,12 @@ public final class InputAdmission {
   /** Admits the next input, and returns its run unless it is a duplicate or has to wait. */
   public @Nullable Execution admitNext() {
     finishBatchIfDone();
+    if (isHeadOvertaking
+        && isHeadPreemptible
+        && !producers.hasRefusalInBatch()
+        && slices.isSliceOver()) {
+      preemptHead();
+    }
     if (!hasWork()) {
       return null;
     }
@@ -247,32 +271,53 @@ public final class InputAdmission {
     }
   }
 
-  /** Moves a light request to the head of the queue, or else resumes the oldest request. */
+  /** Moves an overtaking request to the head of the queue, and resumes the head's batch. */
   private void selectNextRequest() {
     QueuedRequest oldest = queue.element();
-    QueuedRequest light =
-        producers.hasRefusalInBatch()
-            ? null
-            : lightRequests.pollOvertakingRequest(oldest, context.clock().getNanoTime());
-    if (light != null) {
-      if (producer != null) {
-        suspendedBatch = new SuspendedBatch(producer, inputs, inputIndex, newInputCount);
-        producers.suspendBatch(producer);
-        producer = null;
-      }
-      credits.chargeTime(oldest.sender(), oldest.arrivalNanos(), context.host().getNanoTime());
-      moveToHead(light);
-      return;
+    QueuedRequest overtaking = producers.hasRefusalInBatch() ? null : pollOvertakingRequest(oldest);
+    if (overtaking == null) {
+      lightRequests.countInOrderStep();
+    } else {
+      suspendHead();
+      moveToHead(overtaking);
     }
-    lightRequests.countInOrderStep();
-    if (suspendedBatch != null) {
-      producer = suspendedBatch.producer();
-      inputs = suspendedBatch.inputs();
-      inputIndex = suspendedBatch.inputIndex();
-      newInputCount = suspendedBatch.newInputCount();
-      suspendedBatch = null;
-      producers.resumeBatch();
+    SuspendedBatch batch =
+        suspendedBatches.isEmpty() ? null : suspendedBatches.remove(queue.element().arrival());
+    if (batch != null) {
+      producer = batch.producer();
+      inputs = batch.inputs();
+      inputIndex = batch.inputIndex();
+      newInputCount = batch.newInputCount();
+      producers.resumeBatch(producer);
     }
+  }
+
+  private @Nullable QueuedRequest pollOvertakingRequest(QueuedRequest oldest) {
+    long nowNanos = context.clock().getNanoTime();
+    QueuedRequest light = lightRequests.pollOvertakingRequest(oldest, nowNanos);
+    isHeadPreemptible = light == null;
+    return light != null ? light : slices.pollOvertakingRequest(oldest, nowNanos);
+  }
+
+  private void suspendHead() {
+    QueuedRequest head = queue.element();
+    if (producer != null) {
+      suspendedBatches.put(
+          head.arrival(), new SuspendedBatch(producer, inputs, inputIndex, newInputCount));
+      producers.suspendBatch(producer);
+      producer = null;
+    }
+    credits.chargeTime(head.sender(), head.arrivalNanos(), context.host().getNanoTime());
+  }
+
+  /** Returns the overtaking head to its index in the order of arrival. */
+  private void preemptHead() {
+    suspendHead();
+    List<QueuedRequest> requests = new ArrayList<>(queue);
+    requests.sort(Comparator.comparingLong(request -> request.arrival().sequence));
+    queue.clear();
+    queue.addAll(requests);
+    isHeadOvertaking = false;
   }
 
   private void moveToHead(QueuedRequest request) {

@@ -2,7 +2,6 @@ package dev.dockslip.engine.input;
 
 import dev.dockslip.engine.input.InputAdmission.QueuedRequest;
 import dev.dockslip.engine.scheduler.CreditIssuer;
-import dev.dockslip.protocol.message.Request;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -69,23 +68,20 @@ final class LightRequests {
   }
 
   private boolean mayOvertake(QueuedRequest request, QueuedRequest oldest) {
-    // The oldest batch may have begun, and its producer may have another connection by now.
-    boolean hasSameProducer =
-        request.request() instanceof Request.Produce batch
-            && oldest.request() instanceof Request.Produce oldestBatch
-            && batch.producer().equals(oldestBatch.producer());
     return request.sender().isNextRequest(request.senderRequestIndex())
         && !request.arrival().equals(oldest.arrival())
-        && !hasSameProducer
         && request.keyBatch().pollLoaded()
         && arrivals.isFirstOfItsKeys(request.arrival())
-        && isFirstOfItsConnection(request);
+        && isFirstOfItsConnectionAndProducer(request);
   }
 
   /** Takes linear time, so the cheaper check of the sender's order comes first. */
-  private boolean isFirstOfItsConnection(QueuedRequest request) {
+  private boolean isFirstOfItsConnectionAndProducer(QueuedRequest request) {
+    String producerName = request.getProducerName();
     for (QueuedRequest queued : queue) {
-      if (queued.caller().session().equals(request.caller().session())) {
+      // An earlier batch may have begun, and its producer may have another connection by now.
+      if (queued.caller().session().equals(request.caller().session())
+          || (producerName != null && producerName.equals(queued.getProducerName()))) {
         return queued.arrival().equals(request.arrival());
       }
     }

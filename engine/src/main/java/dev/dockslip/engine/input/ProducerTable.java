@@ -77,7 +77,7 @@ public final class ProducerTable implements InputOutcomes {
   /** The producer of the batch in progress, which is neither evicted nor expired. */
   private @Nullable ProducerRow batchProducer;
 
-  private @Nullable ProducerRow suspendedProducer;
+  private final Set<ProducerRow> suspendedProducers = new HashSet<>();
 
   /** The keys that have refused an input of that batch. */
   private final Set<KeyId> refusingKeys = new HashSet<>();
@@ -271,12 +271,12 @@ public final class ProducerTable implements InputOutcomes {
   /** Lets other producers' batches run until {@link #resumeBatch}. None was refused in this one. */
   void suspendBatch(ProducerRow producer) {
     endBatch(producer);
-    suspendedProducer = producer;
+    suspendedProducers.add(producer);
   }
 
-  void resumeBatch() {
-    batchProducer = suspendedProducer;
-    suspendedProducer = null;
+  void resumeBatch(ProducerRow producer) {
+    batchProducer = producer;
+    suspendedProducers.remove(producer);
   }
 
   boolean hasRefusalInBatch() {
@@ -457,7 +457,7 @@ public final class ProducerTable implements InputOutcomes {
   }
 
   private boolean hasOpenBatch(ProducerRow producer) {
-    return producer.equals(batchProducer) || producer.equals(suspendedProducer);
+    return producer.equals(batchProducer) || suspendedProducers.contains(producer);
   }
 
   /** Keeps an input from overtaking a refused one before the producer could react to that. */

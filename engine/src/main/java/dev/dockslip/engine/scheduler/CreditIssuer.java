@@ -72,6 +72,11 @@ public final class CreditIssuer {
       this.isOutbox = isOutbox;
     }
 
+    /** Returns the time that the sender has used, of which each period's end forgets half. */
+    public double getRecentNanos() {
+      return recentNanos;
+    }
+
     /** Returns whether all requests before the one with {@code requestIndex} have finished. */
     public boolean isNextRequest(long requestIndex) {
       return requestIndex == finishedCount;

@@ -158,6 +158,37 @@ class CreditTest extends LoadScenario {
         .isLessThan(Duration.ofMillis(500));
   }
 
+  /** The other client opens its producer during the burst, and may be too busy to be light. */
+  @ParameterizedTest
+  @CsvSource({"1, 10, 3000000", "1, 250, 1000000", "3, 100, 1000000"})
+  void windowsFromCheapEventsDoNotDelayOtherKeys(
+      int burstCount, int eventsPerSecond, long runNanos) {
+    startCluster(new SimulatedWorkerScheduler.Costs(FAST_RUN_NANOS, 0));
+    List<Load> bursts = IntStream.range(0, burstCount).mapToObj(this::addLoadWithOwnKeys).toList();
+    for (Load burst : bursts) {
+      burst.submitEvents(5000);
+      waitUntil("the cheap burst is processed", () -> burst.getPendingCount() == 0);
+    }
+    var costs = new SimulatedWorkerScheduler.Costs(runNanos, 0);
+    cluster.getNodes().forEach(node -> node.setWorkerCosts(costs));
+
+    bursts.forEach(burst -> burst.submitEvents(5000));
+    runFor(Duration.ofMillis(200));
+    Load other = addLoadWithOwnKeys(burstCount);
+    other.eventsPerSecond = eventsPerSecond;
+    waitUntil(
+        "the expensive bursts are processed",
+        () -> bursts.stream().allMatch(burst -> burst.getPendingCount() == 0));
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(other.maxLatency).isBetween(Duration.ofNanos(1), Duration.ofMillis(700));
+  }
+
+  private Load addLoadWithOwnKeys(int index) {
+    return new Load(
+        "load" + index, () -> Submission.of(ITEMS, index + "-" + keyIndex++ % 1000, "work"));
+  }
+
   @Test
   void largeInputsStayBelowTheLimitOfTheQueue() {
     startCluster(new SimulatedWorkerScheduler.Costs(SLOW_RUN_NANOS, 0));
