@@ -14,6 +14,7 @@ import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.EntryChanges;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
 import dev.dockslip.engine.partition.Partition;
@@ -68,6 +69,7 @@ public final class Node {
   private final ClientConnections clients;
   private final PeerMessages peers;
   private final ShortageReports shortages;
+  private final OutboxReports outboxReports;
   private final GracefulShutdown shutdown;
   private final SerialExecutor checkpointExecutor;
   private final EngineMetrics metrics = new EngineMetrics();
@@ -148,6 +150,7 @@ public final class Node {
     recovery = new RecoveryCoordinator(replication, environment);
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
+    outboxReports = new OutboxReports(nodeId, replication::sendToNode);
     application =
         new NodeApplication(
             nodeId,
@@ -186,6 +189,7 @@ public final class Node {
             archivedIntents,
             environment.eventLoop(),
             shortages,
+            outboxReports,
             shutdown,
             deployments);
     checkpointExecutor =
@@ -246,6 +250,10 @@ public final class Node {
     return invocations == null ? null : invocations.application();
   }
 
+  public OutboxReports getOutboxReports() {
+    return outboxReports;
+  }
+
   public Deployments getDeployments() {
     return deployments;
   }
@@ -270,6 +278,7 @@ public final class Node {
     shortages.tick(nowNanos, partitions.getPlacement());
     replication.setDiskSpaceLow(shortages.isDiskSpaceLow());
     replication.setDiskReserveExhausted(shortages.isDiskReserveExhausted());
+    outboxReports.tick(nowNanos, partitions.getPlacement());
     partitions.tick(nowNanos, shortages, getMaxRowBytes());
     archivedIntents.tick(nowNanos, partitions.getPlacement());
     backgroundBudget.tick(nowNanos);
@@ -332,6 +341,7 @@ public final class Node {
         callScheduler,
         archivedIntents::submitCall,
         metrics,
+        outboxReports,
         replication::sendToNode,
         clients::notifyClients,
         this::finishSplits);

@@ -5,6 +5,7 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
 import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.input.Session;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.partition.Partition;
 import dev.dockslip.engine.processor.Caller;
@@ -33,6 +34,7 @@ record PeerMessages(
     ArchivedIntentGate archivedIntents,
     EventLoop eventLoop,
     ShortageReports shortages,
+    OutboxReports outboxReports,
     GracefulShutdown shutdown,
     Deployments deployments) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
@@ -44,6 +46,8 @@ record PeerMessages(
           new Caller(new PeerSession(replication, peerId), frame.requestId()),
           request,
           bytes.length);
+    } else if (frame.message() instanceof Response.OutboxReport report) {
+      outboxReports.handleReport(report);
     } else if (frame.message() instanceof Response.ShortageReport report) {
       shortages.onReport(peerId, report.shortage());
     } else if (frame.message() instanceof Response.HandoverPending) {

@@ -8,6 +8,7 @@ import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.partition.NodeServices;
@@ -163,6 +164,7 @@ final class VirtualNode {
                 callScheduler,
                 callScheduler::submitCall,
                 metrics,
+                new OutboxReports(NODE_ID, (_, _) -> {}),
                 (_, frame) -> messageBatches.add(frame),
                 _ -> {},
                 _ -> {}));

@@ -13,7 +13,7 @@ public final class ClientClock {
    * The error that a watermark may have. Without any, an input just after a due time could always
    * be from just before it, and no firing of a busy key would have complete inputs.
    */
-  private static final long TOLERANCE_NANOS = 50_000_000;
+  public static final long TOLERANCE_NANOS = 50_000_000;
 
   /** The width of an interval that has no lower bound. */
   private static final long UNBOUNDED_NANOS = Long.MAX_VALUE / 4;

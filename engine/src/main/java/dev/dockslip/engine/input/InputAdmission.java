@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -259,7 +260,10 @@ public final class InputAdmission {
       producers.reportRefused(keyId, event);
       return null;
     }
-    return startEvent(row, event, head, input.submitNanos());
+    return isMessage
+        ? starter.startMessage(
+            row, event, TimeUnit.NANOSECONDS.toMillis(input.submitNanos()), head.arrivalNanos())
+        : startEvent(row, event, head, input.submitNanos());
   }
 
   /** Makes the open log entry hold the position of a batch that continues in the next one. */

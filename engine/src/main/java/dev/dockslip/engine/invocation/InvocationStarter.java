@@ -16,6 +16,7 @@ import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +83,37 @@ public final class InvocationStarter {
     }
     long earliestTime =
         context.clock().getTimeAt(clientClock.getEarliestNanos(clientNanos, arrivalNanos));
+    queueEvent(row, event, submitTime, earliestTime);
+    return null;
+  }
+
+  /**
+   * Like {@link #startEvent}, for a message between keys.
+   *
+   * @param commitTime when its invocation has committed, or 0 if the sender does not know
+   */
+  public @Nullable Execution startMessage(
+      KeyRow row, Trigger.Event event, long commitTime, long arrivalNanos) {
+    long arrivalTime = context.clock().getTimeAt(arrivalNanos);
+    long submitTime = commitTime == 0 ? arrivalTime : Math.min(commitTime, arrivalTime);
+    if (!keys.mustWait(row) && submitTime < row.data.getFirstDueTime()) {
+      return startInvocation(row, event, Execution.Source.BATCH);
+    }
+    // The messages of several partitions never arrive quite in the order of their commits.
+    long earliestTime =
+        commitTime != 0 || context.journal().getHeader().expectsMessages
+            ? Math.min(
+                arrivalTime,
+                commitTime + TimeUnit.NANOSECONDS.toMillis(ClientClock.TOLERANCE_NANOS))
+            : arrivalTime;
+    queueEvent(row, event, submitTime, earliestTime);
+    return null;
+  }
+
+  private void queueEvent(KeyRow row, Trigger.Event event, long submitTime, long earliestTime) {
     keys.appendToInbox(row, submitTime, earliestTime, Invocation.createUnstarted(event));
     keys.save(row);
     outcomes.apply(event).reportAccepted(row.id, event);
-    return null;
   }
 
   /** Starts a key's open invocation, or else the earlier of its first timer and inbox item. */

@@ -54,6 +54,9 @@ public final class PartitionHeader {
   /** After an outage, {@link #inputWatermark} does not advance until this time. */
   public long watermarkHoldEndTime;
 
+  /** Whether the cluster has had a message between keys, so that outboxes bound the watermark. */
+  public boolean expectsMessages;
+
   /** The first day since the epoch that may have {@link Table#IDEMPOTENCY_KEY} rows, or 0. */
   public long firstIdempotencyDay;
 
@@ -188,6 +191,7 @@ public final class PartitionHeader {
         header.recordIndexOffset = reader.readVarint();
         header.inheritedLetterCount = reader.readVarint();
       }
+      header.expectsMessages = reader.hasRemaining() && reader.readBoolean();
     }
     return header;
   }
@@ -207,7 +211,7 @@ public final class PartitionHeader {
     firstHintTime = parent.firstHintTime;
     inputWatermark = parent.inputWatermark;
     watermarkHoldEndTime = parent.watermarkHoldEndTime;
-
+    expectsMessages = parent.expectsMessages;
     firstIdempotencyDay = parent.firstIdempotencyDay;
     recoveryId = parent.recoveryId;
     areCallsSuspended = parent.areCallsSuspended;
@@ -251,8 +255,11 @@ public final class PartitionHeader {
             .writeBoolean(hasBlockedTimerIndex)
             .writeEnum(restore)
             .writeBoolean(hasKeyIndex);
-    if (recordIndexOffset != 0) {
+    if (recordIndexOffset != 0 || expectsMessages) {
       writer.writeVarint(recordIndexOffset).writeVarint(inheritedLetterCount);
+    }
+    if (expectsMessages) {
+      writer.writeBoolean(true);
     }
     return writer.toByteArray();
   }

@@ -40,7 +40,8 @@ public final class KeyStore {
    * An input that waits for its key.
    *
    * @param submitTime an upper bound, which decides the order with timers
-   * @param earliestTime a lower bound, which limits the watermark of the firings ahead of it
+   * @param earliestTime a lower bound, within the watermark's tolerance, which limits the watermark
+   *     of the firings ahead of it
    * @param watermark the partition's when the item was added, and so a lower bound on the submit
    *     times of the items behind it
    */

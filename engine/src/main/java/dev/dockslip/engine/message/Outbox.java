@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Delivers the committed messages for the range of one founding partition, as a producer whose
@@ -57,10 +58,18 @@ public final class Outbox {
   private final long maxBytesPerSender;
   private final long lastInheritedSequence;
   private final SenderSamples senders;
+  private final CommitTimes commitTimes;
+  private final OutboxProgress progress;
   private final SortedMap<Integer, OutboxReceiver> receivers = new TreeMap<>();
   private boolean arePredecessorsDrained;
 
-  public Outbox(LeaderContext context, long id, EmitStream stream, Collection<Outbox> allOutboxes) {
+  public Outbox(
+      LeaderContext context,
+      long id,
+      EmitStream stream,
+      Collection<Outbox> allOutboxes,
+      OutboxProgress progress) {
+    this.progress = progress;
     this.allOutboxes = allOutboxes;
     this.context = context;
     this.id = id;
@@ -73,7 +82,10 @@ public final class Outbox {
             Math.ceilDiv(context.settings().maxBacklogBytes(), QUOTA_DIVISOR));
     senders = new SenderSamples(maxBytesPerSender / SAMPLES_PER_LIMIT);
     stream.getCursors().keySet().forEach(subscriber -> addReceiver(getReceiverId(id, subscriber)));
-    stream.setCommitListener(this::sendMessages);
+    stream.setCommitListener(this::onCommitted);
+    commitTimes = new CommitTimes(lastInheritedSequence);
+    publishProgress();
+    context.host().getOutboxReports().activate();
   }
 
   /** Returns the id of the outbox to {@code partition}, or that of the producer which it is. */
@@ -170,6 +182,7 @@ public final class Outbox {
         stream.advanceCursor(
             getSubscriber(receiverId), new EmitStream.Cursor(skippedCount, sequence));
         senders.removeMessagesUpTo(getAcknowledgedSequence());
+        publishProgress();
       }
       receiver.onAccepted(nodeId, hasAdvanced);
     } else if (response instanceof Response.Failure failure) {
@@ -213,6 +226,9 @@ public final class Outbox {
     ByteReader reader =
         new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
     long lastLegacyPosition = 0;
+    boolean hasTimes =
+        context.host().getPlacement().formatVersion() >= OutboxReports.FORMAT_VERSION;
+    CommitTimes.Reader times = commitTimes.createReader();
     for (long position = acknowledgedSequence + 1; reader.hasRemaining(); position++) {
       Emit message = Emit.readFrom(reader);
       if (message.isLegacy()) {
@@ -227,7 +243,9 @@ public final class Outbox {
                 message.keyType(),
                 message.key(),
                 isInRange ? message.payload() : RowWriter.EMPTY_VALUE,
-                message.traceContext()));
+                message.traceContext(),
+                TimeUnit.MILLISECONDS.toNanos(
+                    hasTimes ? times.readTime(position) : CommitTimes.UNKNOWN_TIME)));
       }
     }
     return new Frame(
@@ -246,6 +264,19 @@ public final class Outbox {
             PositionToken.NONE,
             lastLegacyPosition,
             getSkippedCount(receiver.id())));
+  }
+
+  private void onCommitted() {
+    commitTimes.addCommit(
+        stream.getCommittedSequence(), context.clock().getTimeAt(context.host().getNanoTime()));
+    publishProgress();
+    sendMessages();
+  }
+
+  private void publishProgress() {
+    long sequence = getAcknowledgedSequence();
+    commitTimes.removeMessagesUpTo(sequence);
+    progress.setPendingTime(id, commitTimes.getEarliestTimeAfter(sequence));
   }
 
   /**

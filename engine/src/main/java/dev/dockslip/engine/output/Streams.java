@@ -4,6 +4,7 @@ import dev.dockslip.api.Output;
 import dev.dockslip.engine.admin.DeadLetters;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.message.OutboxProgress;
 import dev.dockslip.engine.message.OutboxRoute;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
@@ -29,12 +30,14 @@ public final class Streams implements EmitStream.Listener {
   private final LeaderContext context;
   private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
+  private final OutboxProgress outboxProgress;
   private final List<EmitStream> changedStreams = new ArrayList<>();
   private final LinkedHashSet<EmitStream> untrimmedStreams = new LinkedHashSet<>();
 
   /** Loads all streams, and resumes the delivery of messages that earlier leaders committed. */
   public Streams(LeaderContext context) {
     this.context = context;
+    outboxProgress = new OutboxProgress(context);
     context
         .application()
         .outputs()
@@ -53,6 +56,12 @@ public final class Streams implements EmitStream.Listener {
       }
     }
     outboxes.values().forEach(Outbox::sendMessages);
+    context.host().getOutboxReports().addLeader(outboxProgress);
+  }
+
+  /** Ends the term. */
+  public void close() {
+    context.host().getOutboxReports().removeLeader(outboxProgress);
   }
 
   private EmitStream loadOutput(String name, List<String> subscriptions) {
@@ -148,7 +157,8 @@ public final class Streams implements EmitStream.Listener {
                 context,
                 id,
                 loadStream(OUTBOX_PREFIX + id, StreamHistory.NO_ID, List.of(Outbox.SUBSCRIBER)),
-                outboxes.values()));
+                outboxes.values(),
+                outboxProgress));
   }
 
   public Collection<Outbox> getOutboxes() {

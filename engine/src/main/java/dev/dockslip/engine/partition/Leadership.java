@@ -9,6 +9,7 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderHost;
@@ -234,6 +235,16 @@ final class Leadership implements LeaderHost {
           responseMemory.releaseBytes(bytes.length);
           services.peerSender().accept(nodeId, bytes);
         });
+  }
+
+  @Override
+  public OutboxReports getOutboxReports() {
+    return services.outboxReports();
+  }
+
+  @Override
+  public long findConfirmationAge() {
+    return partition.getReplica().findConfirmationAge(term);
   }
 
   @Override

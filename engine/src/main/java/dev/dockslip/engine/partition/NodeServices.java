@@ -5,6 +5,7 @@ import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replay.HandlerWarmUp;
 import dev.dockslip.engine.replication.SerialExecutor;
@@ -54,6 +55,7 @@ public record NodeServices(
     CallScheduler callScheduler,
     Consumer<PendingCall> callSubmitter,
     EngineMetrics metrics,
+    OutboxReports outboxReports,
     BiConsumer<Integer, byte[]> peerSender,
     Consumer<Response.Leader> leaderListener,
     Consumer<List<Integer>> splitListener) {}

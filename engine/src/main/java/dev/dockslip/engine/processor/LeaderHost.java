@@ -6,6 +6,7 @@ import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.trace.InvocationTracer;
@@ -70,6 +71,14 @@ public interface LeaderHost extends CallOwner {
 
   /** Sends a request to another node, or to this one. It may be lost. */
   void sendToNode(int nodeId, Frame frame);
+
+  OutboxReports getOutboxReports();
+
+  /**
+   * Returns how many nanoseconds ago no later leader had been elected yet, or -1 unless this one
+   * holds the lease. Called on the event loop.
+   */
+  long findConfirmationAge();
 
   /** Hands a committed call to the node's scheduler. */
   void submitCall(PendingCall call);

@@ -423,6 +423,7 @@ public final class PartitionProcessor {
   /** Ends the leadership. Nothing that is still uncommitted will take effect through it. */
   public void close() {
     runQueue.getDetachedRuns().forEach(Execution::abandon);
+    streams.close();
     context.host().getMetrics().removeLeaderSample(context.partition());
   }
 

@@ -556,6 +556,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public long findConfirmationAge(long term) {
+    return hasLease(term) ? raft.findConfirmationAge(host.loop.getNanoTime()) : -1;
+  }
+
+  @Override
   public long getIndexOnAllVoters() {
     return raft.getIndexOnAllVoters();
   }

@@ -70,6 +70,14 @@ public interface Replica {
    */
   boolean hasLease(long term);
 
+  /**
+   * Returns how many nanoseconds ago no leader after {@code term} had been elected yet, or -1
+   * unless this replica holds the lease of that term.
+   */
+  default long findConfirmationAge(long term) {
+    return hasLease(term) ? 0 : -1;
+  }
+
   /** Returns the node id of the known leader, or 0. */
   int getLeaderId();
 

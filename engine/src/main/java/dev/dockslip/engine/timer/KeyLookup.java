@@ -18,6 +18,11 @@ public final class KeyLookup {
   /** The submit time of each key's first input that waits in a client. */
   private final Map<Long, Long> bufferedTimesByHash = new HashMap<>();
 
+  /**
+   * The clients' answers cover the inputs from before this time, once it is at least {@code time}.
+   */
+  long answeredTime = Long.MIN_VALUE;
+
   /** The result covers the inputs that were submitted earlier, once it is at least {@code time}. */
   long releaseTime = Long.MIN_VALUE;
 

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Two times result. Timers up to the <em>release time</em> need no lookup by key; it ignores
  * silent clients and stalled producers. The <em>watermark</em> ignores nothing, and only informs
- * the handlers.
+ * the handlers. Both include the {@link MessageWatermark}.
  *
  * <p>A client starts at the time of its registration, so the clients that arrive after a due time
  * do not prolong that timer's wait. An idle one is asked once for all partitions of the node.
@@ -75,6 +75,7 @@ public final class KnownClients {
   private final LeaderContext context;
   private final LeaderClock clock;
   private final PartitionHeader header;
+  private final MessageWatermark messages;
   private final long graceMillis;
   private final Map<Long, KnownClient> clientsById = new LinkedHashMap<>();
   private final Set<KeyLookup> openLookups = new LinkedHashSet<>();
@@ -111,6 +112,7 @@ public final class KnownClients {
     this.context = context;
     clock = context.clock();
     header = context.journal().getHeader();
+    messages = new MessageWatermark(context);
     graceMillis = context.settings().timerGracePeriod().toMillis();
     releaseTime = header.inputWatermark;
     handledTime = releaseTime;
@@ -228,8 +230,12 @@ public final class KnownClients {
     if (isScanRound) {
       scanClients(handledNanos);
     }
-    releaseTime = Math.min(handledTime, minAcceptedTime);
-    arrivalWatermark = Math.min(Math.min(handledTime, getHeldWatermark()), minReportedTime);
+    messages.update(handledTime);
+    releaseTime = Math.min(Math.min(handledTime, minAcceptedTime), messages.getReleaseTime());
+    arrivalWatermark =
+        Math.min(
+            Math.min(handledTime, getHeldWatermark()),
+            Math.min(minReportedTime, messages.getWatermark()));
     header.inputWatermark = Math.min(arrivalWatermark, queuedTime);
   }
 
@@ -272,14 +278,26 @@ public final class KnownClients {
     if (lookup.releaseTime >= lookup.time) {
       return true;
     }
+    if (lookup.answeredTime < lookup.time) {
+      pollAnswers(lookup);
+    }
+    long coveredTime = Math.min(lookup.answeredTime, messages.getReleaseTime());
+    if (coveredTime < lookup.time) {
+      return false;
+    }
+    lookup.releaseTime = coveredTime;
+    lookup.watermark = Math.min(lookup.watermark, messages.getWatermark());
+    return true;
+  }
+
+  private void pollAnswers(KeyLookup lookup) {
     if (lookup.time <= Math.min(handledTime, minAcceptedTime)
         && lookup.answerTimesByClientId.isEmpty()) {
-      finishLookup(lookup, minAcceptedTime, minReportedTime);
+      finishAnswers(lookup, minAcceptedTime, minReportedTime);
     } else if (lookup.checkedVersion != version) {
       lookup.checkedVersion = version;
       checkAnswers(lookup);
     }
-    return lookup.releaseTime >= lookup.time;
   }
 
   void cancelLookups() {
@@ -300,13 +318,13 @@ public final class KnownClients {
       }
       watermark = Math.min(watermark, Math.min(coveredTime, client.delayedTime));
     }
-    finishLookup(lookup, lookupReleaseTime, watermark);
+    finishAnswers(lookup, lookupReleaseTime, watermark);
   }
 
-  private void finishLookup(KeyLookup lookup, long coveredTime, long watermark) {
+  private void finishAnswers(KeyLookup lookup, long coveredTime, long watermark) {
     openLookups.remove(lookup);
     // A client that registers later may hold input from before a later due time.
-    lookup.releaseTime = Math.min(coveredTime, Math.max(lookup.time, handledTime));
+    lookup.answeredTime = Math.min(coveredTime, Math.max(lookup.time, handledTime));
     lookup.watermark = Math.min(lookup.watermark, Math.min(watermark, getHeldWatermark()));
   }
 

@@ -16,6 +16,7 @@ import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
+import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
@@ -187,6 +188,18 @@ public final class LeaderFixture {
 
   /** Records proposals, and drops every other effect. */
   private final class Host implements LeaderHost, InvocationEnvironment.PreviewSink {
+    private final OutboxReports outboxReports = new OutboxReports(/* nodeId= */ 1, (_, _) -> {});
+
+    @Override
+    public OutboxReports getOutboxReports() {
+      return outboxReports;
+    }
+
+    @Override
+    public long findConfirmationAge() {
+      return 0;
+    }
+
     @Override
     public Placement getPlacement() {
       return createPlacement();

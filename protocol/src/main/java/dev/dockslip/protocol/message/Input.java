@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * An event for one key.
  *
  * @param position positive, and increasing within its producer
- * @param submitNanos when the client took the event, on the clock of its {@link Request.Ping}
+ * @param submitNanos when the client took the event, on the clock of its {@link Request.Ping}. For
+ *     a message between keys, when it has committed, since the epoch, or 0 if that is unknown
  */
 public record Input(
     long position,

@@ -382,6 +382,25 @@ public sealed interface Response extends Message {
    */
   record Emits(long historyId, byte[] block) implements Response {}
 
+  /**
+   * A node's repeated notice to all others. Each message that one of {@code senders} has committed
+   * before its time has been accepted, unless one of {@code targets} says otherwise. The times are
+   * epoch milliseconds.
+   */
+  record OutboxReport(List<Sender> senders, List<Target> targets) implements Response {
+    /**
+     * A partition that the node leads.
+     *
+     * @param lastChildId that of the last child to which it has given keys, or 0
+     */
+    public record Sender(int partition, int lastChildId, long time) {}
+
+    /**
+     * A founding partition for whose range messages from {@code pendingTime} on are undelivered.
+     */
+    public record Target(int partition, long pendingTime) {}
+  }
+
   /** A node's repeated notice to its peers that it has {@code shortage}. */
   record ShortageReport(Shortage shortage) implements Response {}
 

@@ -3,7 +3,7 @@ package dev.dockslip.protocol.message;
 import dev.dockslip.protocol.ByteReader;
 import java.util.List;
 
-/** The messages with which a leader learns of the inputs that wait in its clients. */
+/** The messages with which a leader learns of the inputs that wait in clients and outboxes. */
 final class WatermarkFormats {
   static final List<MessageFormat<?>> ALL =
       List.of(
@@ -61,7 +61,37 @@ final class WatermarkFormats {
                       reader.readVarintAsInt(),
                       reader.readLong(),
                       reader.readVarint(),
-                      reader.readList(ByteReader::readLong))));
+                      reader.readList(ByteReader::readLong))),
+          new MessageFormat<>(
+              126,
+              Response.OutboxReport.class,
+              (report, writer) ->
+                  writer
+                      .writeList(
+                          report.senders(),
+                          (sender, senderWriter) ->
+                              senderWriter
+                                  .writeVarint(sender.partition())
+                                  .writeVarint(sender.lastChildId())
+                                  .writeVarint(sender.time()))
+                      .writeList(
+                          report.targets(),
+                          (target, targetWriter) ->
+                              targetWriter
+                                  .writeVarint(target.partition())
+                                  .writeVarint(target.pendingTime())),
+              reader ->
+                  new Response.OutboxReport(
+                      reader.readList(
+                          senderReader ->
+                              new Response.OutboxReport.Sender(
+                                  senderReader.readVarintAsInt(),
+                                  senderReader.readVarintAsInt(),
+                                  senderReader.readVarint())),
+                      reader.readList(
+                          targetReader ->
+                              new Response.OutboxReport.Target(
+                                  targetReader.readVarintAsInt(), targetReader.readVarint())))));
 
   private WatermarkFormats() {}
 }

@@ -2,50 +2,250 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timer whose cancellation is a message from a key of another partition. */
-class MessageWatermarkTest extends SimulatedScenario {
-  @Test
-  @ExpectedFailure(bugs = "RECORD2-F1", message = "firings ahead of the message")
-  void messageInAnOutboxCancelsItsTimerOrLeavesTheFiringIncomplete() {
+class MessageWatermarkTest extends SplitScenario {
+  private static final Duration TIMER_DELAY = Duration.ofMillis(1500);
+  private static final Duration REPORT_PERIOD = Duration.ofMillis(337);
+
+  private final List<Duration> firingDelays = new ArrayList<>();
+  private String receiver;
+  private String sender;
+
+  @BeforeEach
+  void setHandlers() {
     partitionCount = 3;
     eventHandler =
         (context, event) -> {
           switch (event) {
-            case "arm" -> context.timers().set("check-in", Duration.ofMillis(1500));
-            case "cancel" -> context.timers().cancel("check-in");
+            case "arm" -> context.timers().set("check-in", TIMER_DELAY);
+            case "cancel" -> {
+              context.timers().cancel("check-in");
+              context.emit(LOG, event);
+            }
+            case "report" -> context.timers().set("report", REPORT_PERIOD);
+            case "scan" -> {}
+            case "forward" -> context.send(ITEMS, receiver, "scan");
             default -> context.send(ITEMS, event, "cancel");
           }
         };
     timerHandler =
-        (context, timer) ->
-            context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
-    startCluster();
-    runFor(Duration.ofSeconds(10));
-    List<String> keys = createNames("key", 100);
-    String receiver = keys.getFirst();
-    String sender =
-        keys.stream()
-            .filter(key -> !findLeader(key).equals(findLeader(receiver)))
+        (context, timer) -> {
+          firingDelays.add(Duration.between(timer.dueTime(), context.now()));
+          context.emit(LOG, timer.hasCompleteInputs() ? "complete" : "incomplete");
+          if (timer.name().equals("report")) {
+            context.timers().set("report", REPORT_PERIOD);
+          }
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void messageInAnOutboxCancelsItsTimerOrLeavesTheFiringIncomplete(boolean isFirstMessage) {
+    startAndSelectKeys();
+    if (!isFirstMessage) {
+      sendOtherMessage();
+    }
+    processEvent(receiver, "arm");
+
+    blockMessages();
+    processEvent(sender, receiver);
+    runFor(Duration.ofMillis(2500));
+    unblockMessages();
+
+    assertEmits(receiver, "incomplete", "cancel");
+    assertThat(firingDelays).singleElement().matches(delay -> delay.toMillis() < 1000);
+  }
+
+  @Test
+  void timerWaitsForAMessageThatIsBrieflyDelayed() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    Instant dueTime = getTrueTime().plus(TIMER_DELAY);
+    processEvent(receiver, "arm");
+    runFor(Duration.between(getTrueTime(), dueTime.minusMillis(100)));
+
+    blockMessages();
+    processEvent(sender, receiver);
+    runFor(Duration.ofMillis(400));
+    unblockMessages();
+
+    assertEmits(receiver, "cancel");
+  }
+
+  @Test
+  void messageThatCommitsAfterTheDueTimeRunsAfterTheTimer() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    processEvent(receiver, "arm");
+    runFor(TIMER_DELAY.plusMillis(10));
+
+    processEvent(sender, receiver);
+
+    assertEmits(receiver, "complete", "cancel");
+  }
+
+  /** The receiver's next leader has only the log to know that a partition may have messages. */
+  @Test
+  void firingsAreIncompleteWhileTheSendersPartitionIsDown() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startAndSelectKeys();
+    sendOtherMessage();
+    List<SimulatedNode> receiverNodes = listReplicas(receiver);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    receiverNodes.forEach(SimulatedNode::start);
+    processEvent(receiver, "scan");
+    runFor(Duration.ofSeconds(70));
+    processEvent(receiver, "arm");
+    assertEmits(receiver, "incomplete");
+
+    listReplicas(sender).forEach(SimulatedNode::start);
+    waitUntilReady();
+    processEvent(receiver, "arm");
+    assertEmits(receiver, "incomplete", "complete");
+  }
+
+  @Test
+  void applicationWithoutMessagesIgnoresOtherPartitions() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startAndSelectKeys();
+
+    listReplicas(sender).forEach(SimulatedNode::losePower);
+    processEvent(receiver, "arm");
+
+    assertEmits(receiver, "complete");
+    assertThat(firingDelays).singleElement().matches(delay -> delay.toMillis() < 50);
+  }
+
+  @Test
+  void messageThatALeaderHasInheritedKeepsFiringsIncomplete() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    SimulatedNode successor =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(findLeader(sender)) && !node.equals(findLeader(receiver)))
             .findFirst()
             .orElseThrow();
     processEvent(receiver, "arm");
 
-    cluster.getNetwork().blockLink(findLeader(sender).getHost(), findLeader(receiver).getHost());
+    findLeader(receiver).setShortage(Shortage.DISK_RESERVE, true);
+    runFor(Duration.ofMillis(100));
+    processEvent(sender, receiver);
+    findLeader(sender).transferLeadership(findPartition(sender).id(), successor);
+    runFor(Duration.ofSeconds(3));
+    cluster.getNodes().forEach(node -> node.setShortage(Shortage.DISK_RESERVE, false));
+
+    waitUntil("the message has run", () -> consumer.getEmits(receiver).contains("cancel"));
+    assertThat(consumer.getEmits(receiver)).doesNotContain("complete");
+  }
+
+  @Test
+  void firingsOfAKeyWithMessagesFromAllPartitionsAreComplete() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    processEvent(receiver, "report");
+    List<String> senders = createNames("sender", 50);
+    for (int count = 0; count < 5_000; count++) {
+      var _ = submitEvent(senders.get(count % senders.size()), "forward");
+      runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(consumer.getEmits(receiver)).hasSizeGreaterThan(20).containsOnly("complete");
+    assertThat(firingDelays).allMatch(delay -> delay.toMillis() < 250);
+  }
+
+  @Test
+  void childOfASplitReportsItsOwnMessages() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    Placement.Partition parent = findPartition(sender);
+    long firstHash = Placement.hashKey(sender);
+    splitAt(firstHash);
+    assertThat(findPartition(sender).id()).isNotEqualTo(parent.id());
+    runFor(Duration.ofSeconds(10));
+    processEvent(receiver, "arm");
+    assertEmits(receiver, "complete");
+    assertThat(findLeader(sender)).isNotEqualTo(findLeader(receiver));
+
+    processEvent(receiver, "arm");
+    blockMessages();
     processEvent(sender, receiver);
     runFor(Duration.ofMillis(2500));
+    unblockMessages();
 
-    assertThat(consumer.getEmits(receiver))
-        .as("firings ahead of the message")
-        .doesNotContain("complete");
+    assertEmits(receiver, "complete", "incomplete", "cancel");
+  }
+
+  /** A node of format 4 closes the connection at a frame that it does not know. */
+  @Test
+  void clusterOfFormat4WaitsForNoReport() {
+    startClusterAtFormat(4);
+    selectKeys();
+    sendOtherMessage();
+
+    processEvent(receiver, "arm");
+
+    assertEmits(receiver, "complete");
+    assertThat(cluster.getNodes()).noneMatch(SimulatedNode::isReportingOutboxes);
+  }
+
+  private void startAndSelectKeys() {
+    startCluster();
+    selectKeys();
+  }
+
+  /** Selects keys with different leaders, and with different replicas if the cluster has them. */
+  private void selectKeys() {
+    runFor(Duration.ofSeconds(10));
+    List<String> keys = createNames("key", 100);
+    receiver = keys.getFirst();
+    sender =
+        keys.stream()
+            .filter(key -> !findLeader(key).equals(findLeader(receiver)))
+            .filter(
+                key -> foundingNodeCount == 3 || !listReplicas(key).contains(findLeader(receiver)))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private void sendOtherMessage() {
+    processEvent(sender, "other");
+    assertEmits("other", "cancel");
+  }
+
+  private void blockMessages() {
+    cluster.getNetwork().blockLink(findLeader(sender).getHost(), findLeader(receiver).getHost());
+  }
+
+  private void unblockMessages() {
+    cluster.getNetwork().unblockLink(findLeader(sender).getHost(), findLeader(receiver).getHost());
+  }
+
+  private Placement.Partition findPartition(String key) {
+    return client.getPlacement().findPartition(key);
   }
 
   private SimulatedNode findLeader(String key) {
-    return cluster.findLeader(client.getPlacement().findPartition(key).id()).orElseThrow();
+    return cluster.findLeader(findPartition(key).id()).orElseThrow();
+  }
+
+  private List<SimulatedNode> listReplicas(String key) {
+    return cluster.getNodes().stream()
+        .filter(node -> findPartition(key).replicas().contains(node.getId()))
+        .toList();
   }
 }

@@ -332,6 +332,10 @@ public final class SimulatedNode {
         : node.getReplication().getLeaseTerm(partition);
   }
 
+  public boolean isReportingOutboxes() {
+    return node != null && node.getOutboxReports().isReporting();
+  }
+
   /** Returns whether the running process takes no partitions, because it is slow or saturated. */
   public boolean isHeldAsSlow() {
     return requireNonNull(node).getReplication().getRemainingHoldNanos() > 0;
