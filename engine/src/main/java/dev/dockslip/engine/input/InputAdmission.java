@@ -152,6 +152,7 @@ public final class InputAdmission {
             arrivals.addRequest(
                 context.clock().getTimeAt(arrivalNanos),
                 keyIds,
+                /* hasMessages= */ caller.session().isPeer(),
                 index -> isDuplicate(caller, request, index)),
             keyIds,
             keyLoader.getOpenBatch());

@@ -18,6 +18,7 @@ public final class QueuedArrivals {
     final long sequence;
     final long time;
     final List<KeyId> keyIds;
+    final boolean hasMessages;
 
     /**
      * Whether the input at an index has been accepted from another request, so nothing waits for
@@ -29,7 +30,13 @@ public final class QueuedArrivals {
     boolean isIndexed;
     boolean isRemoved;
 
-    Arrival(long sequence, long time, List<KeyId> keyIds, IntPredicate isDuplicate) {
+    Arrival(
+        long sequence,
+        long time,
+        List<KeyId> keyIds,
+        boolean hasMessages,
+        IntPredicate isDuplicate) {
+      this.hasMessages = hasMessages;
       this.sequence = sequence;
       this.isDuplicate = isDuplicate;
       this.time = time;
@@ -62,8 +69,9 @@ public final class QueuedArrivals {
     return oldest == null ? Long.MAX_VALUE : oldest.time;
   }
 
-  Arrival addRequest(long arrivalTime, List<KeyId> keyIds, IntPredicate isDuplicate) {
-    Arrival arrival = new Arrival(requestCount++, arrivalTime, keyIds, isDuplicate);
+  Arrival addRequest(
+      long arrivalTime, List<KeyId> keyIds, boolean hasMessages, IntPredicate isDuplicate) {
+    Arrival arrival = new Arrival(requestCount++, arrivalTime, keyIds, hasMessages, isDuplicate);
     unindexedArrivals.add(arrival);
     advanceHandledTime(arrivalTime);
     return arrival;
@@ -106,6 +114,17 @@ public final class QueuedArrivals {
   /** Returns whether a new input of {@code keyId} that arrived before {@code time} is queued. */
   public boolean hasInputBefore(KeyId keyId, long time) {
     return getOldestTime() < time && findNextQueuedTime(keyId) < time;
+  }
+
+  /** Like {@link #hasInputBefore}, without the messages between keys. */
+  public boolean hasClientInputBefore(KeyId keyId, long time) {
+    return hasInputBefore(keyId, time)
+        && inputsByKey.getOrDefault(keyId, new ArrayDeque<>(0)).stream()
+            .takeWhile(input -> input.arrival().time < time)
+            .anyMatch(
+                input ->
+                    !input.arrival().hasMessages
+                        && !input.arrival().isDuplicate.test(input.index()));
   }
 
   /** Returns when the first queued new input of {@code keyId} arrived, or else the handled time. */

@@ -13,6 +13,7 @@ import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.timer.KeyLookup;
 import dev.dockslip.engine.timer.KnownClients;
+import dev.dockslip.engine.timer.MessageWatermark;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
 import java.util.OptionalLong;
@@ -170,20 +171,37 @@ public final class InvocationStarter {
       boolean isDue =
           !keys.mustWait(row) && dueTime <= Math.min(timers.getHorizon(), lookup.getReleaseTime());
       boolean isBuffered = isDue && lookup.hasInputBefore(row.id, dueTime);
-      boolean isDeferred = isBuffered || (isDue && arrivals.hasInputBefore(row.id, dueTime));
+      boolean isQueued = isDue && arrivals.hasInputBefore(row.id, dueTime);
+      long delayMillis =
+          isBuffered
+              ? DEFERRED_HINT_DELAY_MILLIS
+              : isQueued ? computeQueueWaitMillis(row.id, dueTime) : 0;
+      boolean isDeferred = delayMillis > 0;
       if (isDue && !isDeferred && cursor.admitFiring(context.clock().getNanoTime())) {
-        return startFirstTimer(row, lookup.getWatermark());
+        long queuedTime = isQueued ? arrivals.findNextQueuedTime(row.id) : Long.MAX_VALUE;
+        return startFirstTimer(row, Math.min(lookup.getWatermark(), queuedTime));
       }
       if (!isBuffered || !timers.addWaitingHint(hint)) {
         timers.removeHint(row);
         if (!isDeferred && dueTime <= lookup.getReleaseTime()) {
           timers.keepLookup(row.id, lookup);
         }
-        keys.save(row, isDeferred ? DEFERRED_HINT_DELAY_MILLIS : 0);
+        keys.save(row, delayMillis);
       }
     }
     cursor.advance();
     return null;
+  }
+
+  /**
+   * Returns when to check again on a timer behind a queued input of its key, or 0 if it fires now.
+   * A message holds it no longer here than in its outbox.
+   */
+  private long computeQueueWaitMillis(KeyId keyId, long dueTime) {
+    return arrivals.hasClientInputBefore(keyId, dueTime)
+            || !context.journal().getHeader().expectsMessages
+        ? DEFERRED_HINT_DELAY_MILLIS
+        : Math.max(0, dueTime + MessageWatermark.MAX_LAG_MILLIS - context.clock().getTime());
   }
 
   private Execution startFirstTimer(KeyRow row, long inputWatermark) {

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The time before which the partition has accepted all messages between keys that have committed
  * for it. It has no bound until the cluster's first message.
  */
-final class MessageWatermark {
+public final class MessageWatermark {
   /** Timers do not wait for a watermark that lags more. With a tick, that is under a second. */
-  private static final long MAX_LAG_MILLIS = 900;
+  public static final long MAX_LAG_MILLIS = 900;
 
   private final LeaderContext context;
   private final PartitionHeader header;

@@ -62,6 +62,7 @@ public final class Simulation {
   /** Room for segments that hold one very large entry, and for spare segment files. */
   private static final long LOG_SLACK_BYTES = 2 << 20;
 
+  private static final int REPORTING_SAMPLE_COUNT = 5;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HEALTHY_LOAD_DURATION = Duration.ofSeconds(4);
@@ -148,6 +149,7 @@ public final class Simulation {
   private List<Violation> run() {
     LeaseMonitor leases = new LeaseMonitor(cluster);
     faults.start();
+    watchOutboxReports(/* sampleCount= */ 0);
     if (hasSplits) {
       faults.startSplits();
     }
@@ -176,6 +178,19 @@ public final class Simulation {
                 health.getHealthySinceNanos(),
                 simulator.getNowNanos())));
     return violations;
+  }
+
+  /** Waits until all nodes have served and reported for a while, so all logs have recorded that. */
+  private void watchOutboxReports(int sampleCount) {
+    boolean areAllReporting =
+        cluster.getNodes().stream()
+            .allMatch(node -> node.isRemoved() || (node.isReady() && node.isReportingOutboxes()));
+    if (areAllReporting && sampleCount == REPORTING_SAMPLE_COUNT) {
+      history.messagesExpectedNanos = simulator.getNowNanos();
+    } else {
+      simulator.schedule(
+          POLL_INTERVAL.toNanos(), () -> watchOutboxReports(areAllReporting ? sampleCount + 1 : 0));
+    }
   }
 
   private List<Violation> findOversizedLogs() {

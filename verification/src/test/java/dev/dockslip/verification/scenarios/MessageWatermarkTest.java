@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler.Costs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,6 +37,10 @@ class MessageWatermarkTest extends SplitScenario {
             }
             case "report" -> context.timers().set("report", REPORT_PERIOD);
             case "scan" -> {}
+            case "flood" -> {
+              createNames("other", 1000).forEach(key -> context.send(ITEMS, key, "scan"));
+              context.send(ITEMS, receiver, "cancel");
+            }
             case "forward" -> context.send(ITEMS, receiver, "scan");
             default -> context.send(ITEMS, event, "cancel");
           }
@@ -82,6 +87,19 @@ class MessageWatermarkTest extends SplitScenario {
     unblockMessages();
 
     assertEmits(receiver, "cancel");
+  }
+
+  @Test
+  void messageAtTheEndOfASlowBatchHoldsItsTimerForLessThanASecond() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    findLeader(receiver).setWorkerCosts(new Costs(Duration.ofMillis(20).toNanos(), 0));
+    processEvent(receiver, "arm");
+
+    processEvent(sender, "flood");
+
+    assertEmits(receiver, "incomplete", "cancel");
+    assertThat(firingDelays).singleElement().matches(delay -> delay.toMillis() < 1000);
   }
 
   @Test

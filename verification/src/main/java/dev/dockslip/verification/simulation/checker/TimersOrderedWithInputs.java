@@ -1,5 +1,7 @@
 package dev.dockslip.verification.simulation.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.history.Stalls;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
  *   <li>So does one that a known producer submitted before it, if the cluster is healthy, the
  *       producer is advancing, and no other sender's input has reached the key first.
  *   <li>No event of a known producer runs after a firing whose watermark exceeds its submit time.
+ *   <li>No message runs after a firing whose watermark exceeds its commit.
  * </ul>
  */
 final class TimersOrderedWithInputs implements Checker {
@@ -99,9 +102,40 @@ final class TimersOrderedWithInputs implements Checker {
                     .formatted(invocation, Simulator.formatTime(event.getSubmitNanos()), timer));
           }
         }
+      } else if (invocation.trigger() == InvocationReport.Trigger.EVENT
+          && !invocation.isRedriven()) {
+        checkMessage(run, invocation, firings, violations);
       }
       lastInputIndex = fired == null ? index : lastInputIndex;
       model.apply(run, invocation);
+    }
+  }
+
+  private static void checkMessage(
+      CompletedRun run,
+      CommittedInvocation message,
+      List<Firing> firings,
+      Consumer<String> violations) {
+    CommittedStep step = run.findStep(message.command().id());
+    if (step == null
+        || requireNonNull(step.invocation().report()).runNanos()
+            < run.getHistory().messagesExpectedNanos) {
+      return;
+    }
+    CommittedInvocation sender = step.invocation();
+    SubmittedEvent event = run.findFirstSubmission(sender.command().id());
+    long committedNanos =
+        event != null
+                && event.getOutcome() == SubmittedEvent.Outcome.PROCESSED
+                && !sender.isRedriven()
+            ? Math.min(event.getOutcomeNanos(), sender.deliveryNanos())
+            : sender.deliveryNanos();
+    for (Firing firing : firings) {
+      if (committedNanos + WATERMARK_TOLERANCE_NANOS < firing.watermarkNanos()) {
+        violations.accept(
+            "%s had committed by %s, but ran after %s"
+                .formatted(message, Simulator.formatTime(committedNanos), firing));
+      }
     }
   }
 

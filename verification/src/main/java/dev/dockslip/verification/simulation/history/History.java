@@ -119,6 +119,9 @@ public final class History {
 
   public final List<Pause> pauses = new ArrayList<>();
 
+  /** From this time on, every partition knows that the cluster has messages between keys. */
+  public long messagesExpectedNanos = Long.MAX_VALUE;
+
   /** The failures of client operations that no fault explains. */
   public final List<String> clientErrors = new ArrayList<>();
 }
