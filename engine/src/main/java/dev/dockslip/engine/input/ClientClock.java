@@ -1,5 +1,7 @@
 package dev.dockslip.engine.input;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Converts the monotonic clock of a connection's client to the node's. Each sample confines their
  * offset to an interval, and the tightest bounds prevail. The event loop adds the samples, and any
@@ -13,7 +15,9 @@ public final class ClientClock {
    * The error that a watermark may have. Without any, an input just after a due time could always
    * be from just before it, and no firing of a busy key would have complete inputs.
    */
-  public static final long TOLERANCE_NANOS = 50_000_000;
+  public static final long TOLERANCE_MILLIS = 50;
+
+  private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(TOLERANCE_MILLIS);
 
   /** The width of an interval that has no lower bound. */
   private static final long UNBOUNDED_NANOS = Long.MAX_VALUE / 4;

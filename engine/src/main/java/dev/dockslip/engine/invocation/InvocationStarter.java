@@ -17,7 +17,6 @@ import dev.dockslip.engine.timer.MessageWatermark;
 import dev.dockslip.engine.timer.TimerIndex;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -103,9 +102,7 @@ public final class InvocationStarter {
     // The messages of several partitions never arrive quite in the order of their commits.
     long earliestTime =
         commitTime != 0 || context.journal().getHeader().expectsMessages
-            ? Math.min(
-                arrivalTime,
-                commitTime + TimeUnit.NANOSECONDS.toMillis(ClientClock.TOLERANCE_NANOS))
+            ? Math.min(arrivalTime, commitTime + ClientClock.TOLERANCE_MILLIS)
             : arrivalTime;
     queueEvent(row, event, submitTime, earliestTime);
     return null;
