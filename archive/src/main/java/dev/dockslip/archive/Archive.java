@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * CLUSTER/timelines/TIMELINE               a {@link Timeline} in which a cluster has run
  * CLUSTER/plans/TIMELINE                   the plan of the restore that founds it
+ * CLUSTER/TIMELINE/calls/                  see {@link CallRecordStore}
  * CLUSTER/TIMELINE/receipts/NODE           a {@link Receipt}
  * CLUSTER/TIMELINE/deployments/SEQUENCE    the active application version
  * CLUSTER/TIMELINE/PARTITION/RECOVERY_ID/  an {@link ArchiveStream}
@@ -201,6 +202,10 @@ public final class Archive {
 
   public void deletePlan(long timelineId) throws IOException {
     store.deleteObject(getPlanName(timelineId));
+  }
+
+  public CallRecordStore getCallRecords() {
+    return new CallRecordStore(this, getDirectory() + PLANS);
   }
 
   public ArchiveStream getStream(long timelineId, int partition, int recoveryId) {

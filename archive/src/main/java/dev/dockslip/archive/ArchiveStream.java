@@ -153,8 +153,10 @@ public final class ArchiveStream {
   /**
    * Lists the objects that a restore from the checkpoint at {@code index} or a later one does not
    * read. Manifests come first, so that none outlives the objects that it needs.
+   *
+   * @param minKeptErasureTime the erasures from this time on stay in the ledger
    */
-  public List<String> listObjectsBefore(long index) throws IOException {
+  public List<String> listObjectsBefore(long index, long minKeptErasureTime) throws IOException {
     List<String> names = new ArrayList<>();
     listCheckpointIndexes().reversed().stream()
         .filter(checkpointIndex -> checkpointIndex < index)
@@ -176,7 +178,8 @@ public final class ArchiveStream {
             .min()
             .orElse(index);
     getErasures().listItems().stream()
-        .filter(item -> item.index() <= keptIndex)
+        .filter(
+            item -> item.index() <= keptIndex && item.time().toEpochMilli() < minKeptErasureTime)
         .forEach(item -> names.add(item.name()));
     return names;
   }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Numbers in the names of objects. They have a fixed width, so that names sort like them. */
 final class Names {
@@ -16,6 +17,10 @@ final class Names {
 
   static String formatNumber(long value) {
     return HexFormat.of().toHexDigits(value);
+  }
+
+  static String formatNumbers(long... values) {
+    return Arrays.stream(values).mapToObj(Names::formatNumber).collect(Collectors.joining("-"));
   }
 
   static boolean isNumber(String name) {

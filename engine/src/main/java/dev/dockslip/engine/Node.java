@@ -6,6 +6,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.engine.archive.ArchiveBarrier;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.ArchivedIntentGate;
+import dev.dockslip.engine.call.CallRecordGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
@@ -64,6 +65,7 @@ public final class Node {
   private final RecoveryCoordinator recovery;
   private final CallScheduler callScheduler;
   private final ArchivedIntentGate archivedIntents;
+  private final CallRecordGate callRecords;
   private final Previews previews;
   private final LocalPartitions partitions;
   private final ClientConnections clients;
@@ -146,6 +148,12 @@ public final class Node {
             settings.maxBufferBytes(),
             replication::isDeliveringBacklog);
     archivedIntents = createArchivedIntentGate();
+    callRecords =
+        new CallRecordGate(
+            environment.archive(),
+            environment.eventLoop(),
+            partitions::getPlacement,
+            archivedIntents::submitCall);
     shutdown = new GracefulShutdown(nodeId, replication, environment.eventLoop(), callScheduler);
     recovery = new RecoveryCoordinator(replication, environment);
     previews = new Previews(environment.eventLoop());
@@ -280,6 +288,7 @@ public final class Node {
     replication.setDiskReserveExhausted(shortages.isDiskReserveExhausted());
     outboxReports.tick(nowNanos, partitions.getPlacement());
     partitions.tick(nowNanos, shortages, getMaxRowBytes());
+    callRecords.tick(nowNanos);
     archivedIntents.tick(nowNanos, partitions.getPlacement());
     backgroundBudget.tick(nowNanos);
     replication.setInputDelayed(backgroundBudget.isMostInputDelayed());
@@ -339,7 +348,7 @@ public final class Node {
         scanPermits,
         application::getInvocations,
         callScheduler,
-        archivedIntents::submitCall,
+        callRecords::submitCall,
         metrics,
         outboxReports,
         replication::sendToNode,

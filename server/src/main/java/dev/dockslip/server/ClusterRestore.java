@@ -5,12 +5,14 @@ import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.restore.ActiveVersions;
 import dev.dockslip.archive.restore.LaterErasures;
+import dev.dockslip.archive.restore.LostCalls;
 import dev.dockslip.archive.restore.NodeRestore;
 import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.store.ObjectStore;
+import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +33,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Founds a cluster from an archive: it plans once, and then writes each node's data directory. */
@@ -121,8 +125,9 @@ public final class ClusterRestore implements AutoCloseable {
     long startNanos = System.nanoTime();
     RestorePlan plan = addErasures(planner.createPlan(Instant.now(), new SecureRandom()));
     checkPlanFits(plan, configurations);
-    planner.savePlan(plan, () -> waitForNextUpload(startNanos));
-    return plan;
+    try (ExecutorService readExecutor = Executors.newCachedThreadPool()) {
+      return planner.savePlan(plan, () -> waitForNextUpload(startNanos), readExecutor);
+    }
   }
 
   /** Lets nodes be restored whose application is not the one that the cluster has deployed last. */
@@ -179,6 +184,30 @@ public final class ClusterRestore implements AutoCloseable {
       throw new UncheckedIOException(
           "cannot read the erasures: " + exception.getMessage(), exception);
     }
+  }
+
+  /** Returns up to {@code maxCount} of the recorded calls that {@code plan} loses, each once. */
+  public List<CallRecord> listLostCalls(RestorePlan plan, boolean isStored, long maxCount) {
+    Map<String, CallRecord> callsById = new LinkedHashMap<>();
+    Consumer<CallRecord> consumer =
+        call -> {
+          if (callsById.size() < maxCount) {
+            callsById.putIfAbsent(call.callId(), call);
+          }
+        };
+    try (ExecutorService readExecutor = Executors.newCachedThreadPool()) {
+      if (isStored) {
+        for (PartitionPlan partition : plan.partitions()) {
+          LostCalls.readCalls(plan, partition, destination, consumer);
+        }
+      } else {
+        LostCalls.findCalls(plan, openSource(plan), readExecutor, consumer);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot read the lost calls: " + exception.getMessage(), exception);
+    }
+    return List.copyOf(callsById.values());
   }
 
   /** Reads and checks every object that the restores of all nodes would read. */

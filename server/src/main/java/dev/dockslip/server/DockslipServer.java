@@ -367,12 +367,14 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(store);
     return new NodeArchive(
         new Archive(store, configuration.placement().clusterId()),
+        configuration.nodeId(),
         settings.uploads(),
         new UploadEnvironment(
             eventLoop,
             startThreadPool("archive", ARCHIVE_THREAD_COUNT),
             startThreadPool("archive-rows", ARCHIVE_ROW_THREAD_COUNT),
             startThreadPool("archive-journals", ARCHIVE_THREAD_COUNT),
+            startThreadPool("archive-calls", UploadEnvironment.MAX_CALL_WRITE_COUNT),
             new SplittableRandom(new SecureRandom().nextLong())));
   }
 

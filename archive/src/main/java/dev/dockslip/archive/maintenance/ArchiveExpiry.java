@@ -2,8 +2,10 @@ package dev.dockslip.archive.maintenance;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.CallRecordStore;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.FirstBackup;
+import dev.dockslip.archive.restore.LostCalls;
 import dev.dockslip.archive.restore.PartitionPlan;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestorePlanner;
@@ -65,12 +67,40 @@ public final class ArchiveExpiry {
     plan.verifyObjects(archive, partitionExecutor, readExecutor);
 
     long keptId = plan.source().id();
-    List<String> names = new ArrayList<>(archive.listObjectsBefore(keptId));
+    List<String> names = listLostCallChunks(archive, keptId);
+    names.addAll(archive.listObjectsBefore(keptId));
+    // An erasure stays in its ledger while a kept object can have been opened before it.
+    long minKeptErasureTime = Long.MAX_VALUE;
+    for (CallRecordStore.Item item : archive.getCallRecords().listItems(keptId, 0)) {
+      if (item.endTime() < LostCalls.getMinEndTime(plan)) {
+        names.add(item.name());
+      } else {
+        minKeptErasureTime =
+            Math.min(
+                minKeptErasureTime,
+                item.endTime() - CallRecordStore.OBJECT_WINDOW.multipliedBy(2).toMillis());
+      }
+    }
     for (PartitionPlan partition : plan.partitions()) {
       names.addAll(
           archive
               .getStream(keptId, partition.partition(), partition.recoveryId())
-              .listObjectsBefore(partition.checkpointIndex()));
+              .listObjectsBefore(partition.checkpointIndex(), minKeptErasureTime));
+    }
+    return names;
+  }
+
+  /** Lists those whose plan is deleted, or has started its cluster before the kept time. */
+  private static List<String> listLostCallChunks(Archive archive, long keptTimelineId)
+      throws IOException {
+    List<CallRecordStore.Chunk> chunks = archive.getCallRecords().listChunks();
+    List<Long> planIds = archive.listPlanIds();
+    List<String> names = new ArrayList<>();
+    for (CallRecordStore.Chunk chunk : chunks) {
+      long id = chunk.timelineId();
+      if (id <= keptTimelineId || !planIds.contains(id)) {
+        names.add(chunk.name());
+      }
     }
     return names;
   }

@@ -3,6 +3,7 @@ package dev.dockslip.archive.maintenance;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.CallRecordStore;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.archive.RetainedErasures;
@@ -70,6 +71,7 @@ public final class ArchiveVerifier {
     for (long timelineId : archive.listTimelineIds()) {
       verifier.verifyTimeline(timelineId);
     }
+    verifier.verifyCallRecords();
     if (minErasureTime.isAfter(Instant.MIN)) {
       verifier.verifyVersions();
     }
@@ -94,6 +96,16 @@ public final class ArchiveVerifier {
     for (ArchiveStream stream : archive.listStreams(timelineId)) {
       runCheck(() -> verifyStream(stream));
       runCheck(() -> verifyErasures(stream));
+    }
+  }
+
+  private void verifyCallRecords() throws IOException {
+    CallRecordStore records = archive.getCallRecords();
+    for (CallRecordStore.Item item : records.listItems(0, 0)) {
+      checkObject(() -> records.readRecords(item.name()));
+    }
+    for (CallRecordStore.Chunk chunk : records.listChunks()) {
+      checkObject(() -> records.readRecords(chunk.name()));
     }
   }
 

@@ -42,6 +42,8 @@ public final class LaterErasures {
 
   private final Set<KeyId> keyIds = new LinkedHashSet<>();
 
+  private final Map<KeyId, Long> lastErasureTimes = new HashMap<>();
+
   /** Reads the partition's ledgers from {@code archive}, which has the source of {@code plan}. */
   public LaterErasures(
       RestorePlan plan, PartitionPlan partition, Archive archive, Executor readExecutor)
@@ -74,6 +76,11 @@ public final class LaterErasures {
 
   public Set<KeyId> getKeys() {
     return Collections.unmodifiableSet(keyIds);
+  }
+
+  /** Returns when the last of these erasures of {@code keyId} finished, or 0 if it has none. */
+  long getLastErasureTime(KeyId keyId) {
+    return lastErasureTimes.getOrDefault(keyId, 0L);
   }
 
   /**
@@ -155,6 +162,10 @@ public final class LaterErasures {
     if (!hasCut || isImporting) {
       cutErasures.removeKnownErasures(bounds.openStream(archive), keysByItem, recorder, partition);
     }
+    keysByItem.forEach(
+        (item, keys) ->
+            keys.forEach(
+                keyId -> lastErasureTimes.merge(keyId, item.time().toEpochMilli(), Math::max)));
     return createLog(bounds, cutIndex, keysByItem);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.Executor;
 public final class NodeRestore {
   private final RestorePlan plan;
   private final Archive source;
+  private final Archive destination;
   private final int nodeId;
   private final Placement placement;
   private final Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
@@ -34,6 +35,7 @@ public final class NodeRestore {
       throws IOException {
     this.plan = plan;
     this.source = source;
+    this.destination = destination;
     this.nodeId = nodeId;
     var _ = plan.requireErasures();
     placement = plan.createPlacement(configured);
@@ -66,7 +68,8 @@ public final class NodeRestore {
     Map<Integer, CompletableFuture<Checkpoint>> results = new TreeMap<>();
     for (PartitionPlan partition : listLocalPartitions()) {
       PartitionRestore restore =
-          new PartitionRestore(plan, partition, placement, source, readExecutor, maxDirtyBytes);
+          new PartitionRestore(
+              plan, partition, placement, source, destination, readExecutor, maxDirtyBytes);
       results.put(
           partition.partition(),
           ReadAhead.startTask(() -> restore.restoreRows(stateStore), partitionExecutor));

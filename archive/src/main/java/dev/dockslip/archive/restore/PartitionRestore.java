@@ -5,9 +5,11 @@ import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.engine.admin.RestoredErasures;
 import dev.dockslip.engine.archive.PartitionSummary;
+import dev.dockslip.engine.call.LostCallPauses;
 import dev.dockslip.engine.journal.DecodedEntry;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
+import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
@@ -29,6 +31,7 @@ final class PartitionRestore {
   private final PartitionReader reader;
   private final long maxDirtyBytes;
   private final Archive source;
+  private final Archive destination;
   private final Executor readExecutor;
 
   PartitionRestore(
@@ -36,6 +39,7 @@ final class PartitionRestore {
       PartitionPlan partition,
       Placement placement,
       Archive source,
+      Archive destination,
       Executor readExecutor,
       long maxDirtyBytes) {
     this.plan = plan;
@@ -43,6 +47,7 @@ final class PartitionRestore {
     this.placement = placement;
     this.maxDirtyBytes = maxDirtyBytes;
     this.source = source;
+    this.destination = destination;
     this.readExecutor = readExecutor;
     reader = new PartitionReader(plan, partition, source, readExecutor);
   }
@@ -54,6 +59,14 @@ final class PartitionRestore {
       Checkpoint applied = applyLog(store, rows);
       reader.checkSummary(PartitionSummary.loadFrom(rows));
       repeatErasures(rows, () -> writeCheckpointIfFull(applied, store, rows));
+      LostCalls.readCalls(
+          plan,
+          partition,
+          destination,
+          call -> {
+            LostCallPauses.putRow(new PartitionRows(rows), call);
+            writeCheckpointIfFull(applied, store, rows);
+          });
       PartitionHeader.recordRestore(
           rows, plan.getRecoveryId(), partition.completeTimeMillis(), plan.isComplete());
       Checkpoint checkpoint =

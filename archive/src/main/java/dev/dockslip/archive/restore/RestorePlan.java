@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param sourceLocation the archive that holds {@code source}, or empty for that of the plan
  * @param isComplete whether the cut has every call that waited for the archive before it was sent
  * @param erasures null until {@link #addErasures}, and in a stored plan of object format 1
+ * @param lostCallChunkCounts by partition, the objects with its {@link LostCalls}. Empty until the
+ *     plan is stored
  */
 public record RestorePlan(
     long timelineId,
@@ -31,14 +33,16 @@ public record RestorePlan(
     Timeline source,
     boolean isComplete,
     List<PartitionPlan> partitions,
-    @Nullable PlannedErasures erasures) {
+    @Nullable PlannedErasures erasures,
+    Map<Integer, Integer> lostCallChunkCounts) {
   RestorePlan(
       long timelineId,
       String sourceLocation,
       Timeline source,
       boolean isComplete,
       List<PartitionPlan> partitions) {
-    this(timelineId, sourceLocation, source, isComplete, partitions, /* erasures= */ null);
+    this(
+        timelineId, sourceLocation, source, isComplete, partitions, /* erasures= */ null, Map.of());
   }
 
   /** Reads the plan of {@code timelineId}, and verifies its cut. */
@@ -51,7 +55,8 @@ public record RestorePlan(
             Timeline.readFrom(reader),
             reader.readBoolean(),
             reader.readList(PartitionPlan::readFrom),
-            reader.hasRemaining() ? PlannedErasures.readFrom(reader) : null);
+            reader.hasRemaining() ? PlannedErasures.readFrom(reader) : null,
+            readChunkCounts(reader));
     plan.verifyCut();
     return plan;
   }
@@ -68,7 +73,21 @@ public record RestorePlan(
         source,
         isComplete,
         partitions,
-        PlannedErasures.findErasures(this, archive, partitionExecutor, readExecutor));
+        PlannedErasures.findErasures(this, archive, partitionExecutor, readExecutor),
+        lostCallChunkCounts);
+  }
+
+  RestorePlan withLostCalls(Map<Integer, Integer> chunkCounts) {
+    return new RestorePlan(
+        timelineId, sourceLocation, source, isComplete, partitions, erasures, chunkCounts);
+  }
+
+  private static Map<Integer, Integer> readChunkCounts(ByteReader reader) {
+    Map<Integer, Integer> counts = new TreeMap<>();
+    while (reader.hasRemaining()) {
+      counts.put(reader.readVarintAsInt(), reader.readVarintAsInt());
+    }
+    return counts;
   }
 
   PlannedErasures requireErasures() throws ArchiveException {
@@ -159,14 +178,16 @@ public record RestorePlan(
   }
 
   void save(Archive archive) throws IOException {
-    archive.writePlan(
-        timelineId,
+    ByteWriter writer =
         requireErasures()
             .writeTo(
                 source
                     .writeTo(new ByteWriter().writeString(sourceLocation))
                     .writeBoolean(isComplete)
-                    .writeList(partitions, PartitionPlan::writeTo)));
+                    .writeList(partitions, PartitionPlan::writeTo));
+    lostCallChunkCounts.forEach(
+        (partition, count) -> writer.writeVarint(partition).writeVarint(count));
+    archive.writePlan(timelineId, writer);
   }
 
   void verifyCut() throws ArchiveException {

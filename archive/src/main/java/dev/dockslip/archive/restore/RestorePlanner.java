@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,20 +113,25 @@ public final class RestorePlanner {
   }
 
   /**
-   * Stores {@code plan}. If it supersedes a cluster in the same archive, that must have stopped.
+   * Stores {@code plan} with its {@link LostCalls}, and returns that. If it supersedes a cluster in
+   * the same archive, that must have stopped.
    *
    * @param silenceWaiter returns once a running cluster would have made an upload since the
    *     construction of this planner
    */
-  public void savePlan(RestorePlan plan, Runnable silenceWaiter) throws IOException {
-    if (target.sourceLocation() != null) {
-      plan.save(destination);
-      ActiveVersions.copyVersion(plan, source, destination);
-      return;
+  public RestorePlan savePlan(RestorePlan plan, Runnable silenceWaiter, Executor readExecutor)
+      throws IOException {
+    if (target.sourceLocation() == null) {
+      silenceWaiter.run();
+      checkUnchanged();
     }
-    silenceWaiter.run();
-    checkUnchanged();
-    plan.save(destination);
+    RestorePlan stored =
+        plan.withLostCalls(LostCalls.storeCalls(plan, source, destination, readExecutor));
+    stored.save(destination);
+    if (target.sourceLocation() != null) {
+      ActiveVersions.copyVersion(stored, source, destination);
+      return stored;
+    }
     // A node looks for a plan after its uploads, and this looks for uploads after the plan. So a
     // call that waits for the archive is either in the cut, or is never sent by the old cluster.
     try {
@@ -134,6 +140,7 @@ public final class RestorePlanner {
       destination.deletePlan(plan.timelineId());
       throw exception;
     }
+    return stored;
   }
 
   private Timeline chooseTimeline() throws IOException {

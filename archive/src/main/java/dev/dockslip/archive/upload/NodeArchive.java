@@ -7,10 +7,12 @@ import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.archive.LogUploader;
 import dev.dockslip.engine.archive.UploadSource;
+import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -27,16 +29,20 @@ public final class NodeArchive implements LogArchive {
 
   private final ArchivedLogReader logReader;
   private final DeploymentUploader deployments;
+  private final CallRecordUploader callRecords;
   private long lastTimelineId;
   private boolean isPolling;
   private long nextPollNanos;
 
-  public NodeArchive(Archive archive, UploadSettings settings, UploadEnvironment environment) {
+  public NodeArchive(
+      Archive archive, int nodeId, UploadSettings settings, UploadEnvironment environment) {
     this.archive = archive;
     this.settings = settings;
     this.environment = environment;
     logReader = new ArchivedLogReader(archive);
     deployments = new DeploymentUploader(archive, settings.uploadInterval(), environment);
+    callRecords =
+        new CallRecordUploader(archive, nodeId, settings.callRecordTimeout(), environment);
     nextPollNanos = environment.eventLoop().getNanoTime();
   }
 
@@ -140,6 +146,16 @@ public final class NodeArchive implements LogArchive {
   @Override
   public void recordDeployment(Placement placement, String configuredVersion, long nowNanos) {
     deployments.tick(placement, configuredVersion, nowNanos);
+  }
+
+  @Override
+  public Duration getCallRecordTimeout() {
+    return settings.callRecordTimeout();
+  }
+
+  @Override
+  public void writeCallRecord(long timelineId, CallRecord record, Runnable callback) {
+    callRecords.addRecord(timelineId, record, callback);
   }
 
   @Override

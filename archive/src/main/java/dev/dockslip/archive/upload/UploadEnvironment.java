@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  * @param segmentExecutor runs the requests for the log, which block on the store
  * @param checkpointExecutor runs the uploads of rows, which would otherwise delay segments
  * @param journalExecutor runs the reads of journals, which would delay them too
+ * @param callExecutor runs the writes of call records, for which calls wait
  * @param random used on the event loop only
  */
 public record UploadEnvironment(
@@ -22,7 +23,11 @@ public record UploadEnvironment(
     Executor segmentExecutor,
     Executor checkpointExecutor,
     Executor journalExecutor,
+    Executor callExecutor,
     RandomGenerator random) {
+  /** The most requests that {@code callExecutor} gets at once. */
+  public static final int MAX_CALL_WRITE_COUNT = 4;
+
   /** Runs {@code request} on {@code executor}, and completes the result on the event loop. */
   <T> CompletableFuture<T> runRequest(Executor executor, Callable<T> request) {
     CompletableFuture<T> result = new CompletableFuture<>();

@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param maxBacklogBytes the size of one partition's unarchived log at which it refuses input
  * @param objectBytes the approximate maximum size of a segment, and of a chunk of rows
  * @param erasureDeadline null if no key is erased
+ * @param callRecordTimeout how long a call waits for its record, or zero if none is written
  */
 public record UploadSettings(
     Duration uploadInterval,
     long maxBacklogBytes,
     int objectBytes,
-    @Nullable Duration erasureDeadline) {
+    @Nullable Duration erasureDeadline,
+    Duration callRecordTimeout) {
+  private static final Duration DEFAULT_CALL_RECORD_TIMEOUT = Duration.ofMillis(500);
+
   public static final UploadSettings DEFAULT =
       new UploadSettings(Duration.ofSeconds(1), 4L << 30, 4 << 20);
 
@@ -24,6 +28,16 @@ public record UploadSettings(
   /** Creates the settings of a node that erases no key. */
   public UploadSettings(Duration uploadInterval, long maxBacklogBytes, int objectBytes) {
     this(uploadInterval, maxBacklogBytes, objectBytes, /* erasureDeadline= */ null);
+  }
+
+  /** Creates settings with the default {@link #callRecordTimeout}. */
+  public UploadSettings(
+      Duration uploadInterval,
+      long maxBacklogBytes,
+      int objectBytes,
+      @Nullable Duration erasureDeadline) {
+    this(
+        uploadInterval, maxBacklogBytes, objectBytes, erasureDeadline, DEFAULT_CALL_RECORD_TIMEOUT);
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.dockslip.engine.archive;
 
+import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,12 @@ public interface LogArchive {
    * configuredVersion} from a restore until the next deployment. Called at each tick.
    */
   void recordDeployment(Placement placement, String configuredVersion, long nowNanos);
+
+  /** Returns how long a call waits for {@link #writeCallRecord}, or zero if none is recorded. */
+  Duration getCallRecordTimeout();
+
+  /** Stores {@code record}, and then runs {@code callback}. It gives up if the store stays down. */
+  void writeCallRecord(long timelineId, CallRecord record, Runnable callback);
 
   /** Finds whether a restore has been planned, or a cluster has run, after {@code timelineId}. */
   CompletableFuture<Boolean> hasSuccessor(long timelineId);

@@ -528,6 +528,7 @@ public final class CallQueues {
               queue.isBacklog,
               result -> host.post(() -> finishCall(result)));
       table.getAttemptRows().configureCall(sequence, call, newCall, this::saveFirstAttempt);
+      newCall.record = call.attempts().count() == 0 ? createRecord(call, newCall) : null;
       newCall.setFirstFailureCallback(() -> host.post(this::evictIfNeeded));
       newCall.setRetryTimeCallback(() -> host.post(this::saveRetryTime));
       if (sequence <= queue.evictedCalls.getLastSequence() && call.attempts().count() > 0) {
@@ -543,6 +544,19 @@ public final class CallQueues {
         newCall.setRenewalCallback(() -> host.post(this::renewDeadline));
       }
       return newCall;
+    }
+
+    private CallRecord createRecord(StoredCall call, PendingCall newCall) {
+      return new CallRecord(
+          call.keyId(),
+          call.request().callId(),
+          call.request().name(),
+          call.request().service(),
+          context.partition(),
+          journal.getCommittedIndex(),
+          startTime,
+          context.clock().getTime(),
+          newCall.requiresArchivedIntent);
     }
 
     /**

@@ -129,7 +129,7 @@ public final class CallResults {
     checkDecodable(call.request().service(), call.origin(), result);
     journal.removeBacklog(rowKey);
     row.expiredCallCount--;
-    if (!isPausedByFailure(row)) {
+    if (!isPausedByFailure(row) && !row.hasLostCalls()) {
       row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
     }
     deliverResult(row, call, result);
@@ -156,7 +156,9 @@ public final class CallResults {
         result);
     keys.putOpenInvocation(row, invocation.withLastCallResult(result).withFailureCount(0));
     row.isPausedUntilCommand = row.isPausedByOperator;
-    row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
+    if (!row.hasLostCalls()) {
+      row.error = row.expiredCallCount == 0 ? "" : describeFirstUnresolvedCall(row);
+    }
     keys.save(row);
   }
 
@@ -226,7 +228,7 @@ public final class CallResults {
 
     KeyRow row = keys.load(keyId);
     row.expiredCallCount++;
-    if (!isPausedByFailure(row)) {
+    if (!isPausedByFailure(row) && !row.hasLostCalls()) {
       row.error = error;
     }
     keys.save(row);

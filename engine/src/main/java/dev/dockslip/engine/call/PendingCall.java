@@ -23,6 +23,10 @@ public final class PendingCall {
   final Consumer<AttemptResult.CallOutcome> callback;
   @Nullable Runnable renewalCallback;
   @Nullable AttemptMarker marker;
+
+  /** Null if the call has had an attempt, which its record has preceded. */
+  @Nullable CallRecord record;
+
   boolean requiresArchivedIntent;
   boolean isResumed;
   boolean isInherited;

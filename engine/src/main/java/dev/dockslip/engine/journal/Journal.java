@@ -287,6 +287,10 @@ public final class Journal implements RowReader, RowWriter {
     return header.recordIndexOffset + committedIndex + uncommittedEntries.size() + 1;
   }
 
+  public long getCommittedIndex() {
+    return committedIndex;
+  }
+
   /** Counts a write that will join the open entry later. A negative count cancels a reservation. */
   public void reserveBytes(long byteCount) {
     reservedBytes += byteCount;

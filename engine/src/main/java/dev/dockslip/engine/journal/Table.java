@@ -100,7 +100,9 @@ public enum Table {
    * The key's hash, a digest: an input that the key had consumed before its erasure, and that a
    * restore has lost.
    */
-  ERASED_INPUT(84, Owner.HASH);
+  ERASED_INPUT(84, Owner.HASH),
+  /** Key, time, call id: a call that a restore has lost, until a leader has paused its key. */
+  LOST_CALL(85, Owner.KEY);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

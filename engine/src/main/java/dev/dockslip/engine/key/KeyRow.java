@@ -18,6 +18,9 @@ public final class KeyRow {
   /** Ends an {@link #error} that describes an unresolved call. */
   public static final String UNRESOLVED_CALL_SUFFIX = "must be resolved";
 
+  /** Starts an {@link #error} that lists the calls that a restore has lost. */
+  public static final String LOST_CALL_PREFIX = "the key has lost calls";
+
   private static final int HAS_OPEN_INVOCATION = 1;
   private static final int WAITING_FOR_CALL = 1 << 1;
   private static final int SUSPENDED = 1 << 2;
@@ -179,7 +182,7 @@ public final class KeyRow {
   /** Returns why the key is paused or its last run failed, or an empty string. */
   public String describeError() {
     String description =
-        isPausedByOperator
+        isPausedByOperator && !hasLostCalls()
             ? "paused by an operator" + (error.isEmpty() ? "" : "; last error: " + error)
             : error;
     return expiredCallCount == 0 || error.endsWith(UNRESOLVED_CALL_SUFFIX)
@@ -187,6 +190,11 @@ public final class KeyRow {
         : description
             + "; the key also has a call with an unknown outcome, which "
             + UNRESOLVED_CALL_SUFFIX;
+  }
+
+  /** Returns whether the key is paused for lost calls. Only a command replaces that error. */
+  public boolean hasLostCalls() {
+    return isPausedByOperator && error.startsWith(LOST_CALL_PREFIX);
   }
 
   /** Makes the entry with {@code estimatedIndex} the head of the key's journal. */

@@ -9,6 +9,7 @@ import dev.dockslip.engine.admin.KeyErasures;
 import dev.dockslip.engine.admin.KeyTypePurge;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.call.LostCallPauses;
 import dev.dockslip.engine.compat.KeyIndexBackfill;
 import dev.dockslip.engine.compat.OutcomeHashBackfill;
 import dev.dockslip.engine.history.RecentRecordIndex;
@@ -100,6 +101,7 @@ public final class PartitionProcessor {
   private final IdempotencyTable idempotencyKeys;
   private final Streams streams;
   private final Calls calls;
+  private final LostCallPauses lostCalls;
   private final RecoveredSenders recoveredSenders;
   private final IdleExpiry idleExpiry;
   private final InvocationRecorder recorder;
@@ -152,6 +154,7 @@ public final class PartitionProcessor {
     arrivals = new QueuedArrivals(clock.getTimeAt(clock.getNanoTime()));
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
     calls = Calls.resume(context, keys, runQueue);
+    lostCalls = new LostCallPauses(context, keys);
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     starter =
         new InvocationStarter(
@@ -306,6 +309,12 @@ public final class PartitionProcessor {
 
   /** Returns the round's next run, or null if the round is over. */
   public @Nullable Execution startNextRun() {
+    for (; lostCalls.hasWork(); roundStepCount++) {
+      if (!allowsStep()) {
+        return null;
+      }
+      lostCalls.runStep();
+    }
     while (allowsStep() && scheduler.selectStep()) {
       roundStepCount++;
       Execution run = scheduler.runStep();
@@ -355,7 +364,10 @@ public final class PartitionProcessor {
 
   /** Returns the most urgent class of which another round could take a step at once, or null. */
   public @Nullable WorkClass findReadyClass() {
-    return journal.isCongested() ? null : scheduler.findReadyClass();
+    if (journal.isCongested()) {
+      return null;
+    }
+    return lostCalls.hasWork() ? WorkClass.OBLIGATION : scheduler.findReadyClass();
   }
 
   /**

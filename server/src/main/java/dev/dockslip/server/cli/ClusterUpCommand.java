@@ -166,7 +166,12 @@ final class ClusterUpCommand implements Callable<Integer> {
           configurations -> {
             RestorePlan plan = ClusterRestore.restoreAllNodes(target, configurations);
             try (ClusterRestore restore = new ClusterRestore(configurations.getFirst())) {
-              restoreReport = RestoreReport.create(restore, plan, /* isStored= */ true);
+              restoreReport =
+                  RestoreReport.create(
+                      restore,
+                      plan,
+                      /* isStored= */ true,
+                      RestoreReport.DEFAULT_MAX_LOST_CALL_COUNT);
             }
           });
     } else if (restoreTime != null) {

@@ -49,7 +49,7 @@ abstract class FailureSelectionCommand extends AdminCommand {
         failures.size() > ListCommand.MAX_LIMIT);
   }
 
-  private boolean isSelected(FailedInvocation failure) {
+  boolean isSelected(FailedInvocation failure) {
     return (keyType == null || keyType.equals(failure.keyType()))
         && failure.error().contains(errorText);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.client.Admin;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.protocol.message.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,9 +92,22 @@ final class KeyCommands {
     @Option(names = "--force", description = FORCE_DESCRIPTION)
     boolean isForced;
 
+    @Option(
+        names = "--lost-calls",
+        description =
+            "Resume the keys that are paused for lost calls instead. Their resent inputs repeat those calls under new ids.")
+    boolean selectsLostCalls;
+
     @Override
     List<Response.FailedInvocation> listFailures(Admin admin, int maxCount) {
-      return admin.listFailedKeys(maxCount).join();
+      return (selectsLostCalls ? admin.listPausedKeys(maxCount) : admin.listFailedKeys(maxCount))
+          .join();
+    }
+
+    @Override
+    boolean isSelected(Response.FailedInvocation failure) {
+      return super.isSelected(failure)
+          && (!selectsLostCalls || failure.error().startsWith(KeyRow.LOST_CALL_PREFIX));
     }
 
     @Override

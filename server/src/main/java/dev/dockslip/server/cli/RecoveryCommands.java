@@ -63,7 +63,8 @@ final class RecoveryCommands {
         lines.add("No partition that answers has suspended calls.");
       } else if (acceptsLoss) {
         client.getAdmin().enableCalls(report).join();
-        lines.add("Calls are enabled on these partitions.");
+        lines.add(
+            "Calls are enabled on these partitions. Keys with recorded lost calls stay paused; 'key retry-all --lost-calls --dry-run' lists them.");
       } else {
         error =
             (error == null ? "" : error + "; ")

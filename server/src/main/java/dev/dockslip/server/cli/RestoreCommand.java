@@ -102,6 +102,13 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Restore although application.jar is not the version that was deployed last.")
   boolean acceptsOtherApplication;
 
+  @Option(
+      names = "--max-lost-calls",
+      paramLabel = "COUNT",
+      description =
+          "Print at most this many lost calls (default: ${DEFAULT-VALUE}). The keys of all are paused.")
+  int maxLostCallCount = RestoreReport.DEFAULT_MAX_LOST_CALL_COUNT;
+
   @Mixin OutputFormat output = new OutputFormat();
 
   @Override
@@ -109,6 +116,10 @@ final class RestoreCommand implements Callable<Integer> {
     if (planId != null && (time != null || source != null || timelineId != null)) {
       throw new IllegalArgumentException(
           "--plan cannot be combined with --time, --from or --timeline, which the plan has fixed");
+    }
+    if (maxLostCallCount < 0) {
+      throw new IllegalArgumentException(
+          "--max-lost-calls is %d; expected at least 0".formatted(maxLostCallCount));
     }
     List<ServerConfiguration> configurations =
         configurationFiles.stream().map(ServerConfiguration::load).toList();
@@ -126,7 +137,8 @@ final class RestoreCommand implements Callable<Integer> {
               ? restore.loadPlan(planId)
               : isDryRun ? restore.previewPlan(target) : restore.createPlan(target, configurations);
       RestoreReport report =
-          RestoreReport.create(restore, plan, /* isStored= */ planId != null || !isDryRun);
+          RestoreReport.create(
+              restore, plan, /* isStored= */ planId != null || !isDryRun, maxLostCallCount);
       List<String> lines = new ArrayList<>(report.formatLines());
       if (isDryRun) {
         restore.checkPlanFits(plan, configurations);

@@ -99,7 +99,9 @@ public record ArchiveSettings(
                 "archive.upload-interval", Duration.ofMillis(50), defaults.uploadInterval()),
             reader.readBytes("archive.max-backlog", MIN_BACKLOG_BYTES, defaults.maxBacklogBytes()),
             defaults.objectBytes(),
-            erasureDeadline));
+            erasureDeadline,
+            reader.readDuration(
+                "archive.call-record-timeout", Duration.ZERO, defaults.callRecordTimeout())));
   }
 
   /** Returns these settings with another {@link #location}. */

@@ -246,7 +246,6 @@ class ArchiveRestoreTest extends ArchiveScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "N4", message = "ids of the hold.*Expected size: 1 but was: 2")
   void resentEventPlacesOneHoldWithoutArchivedIntents() throws IOException {
     startSenderAndReceiver();
     store.setUnavailablePrefix(getDirectory(senderKey));
@@ -260,6 +259,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(services.getCallIds()).as("ids of the hold").hasSize(1);
+    assertThat(readKey(receiverKey).error()).contains(services.getCallIds());
   }
 
   @Test
@@ -335,7 +335,9 @@ class ArchiveRestoreTest extends ArchiveScenario {
     RestorePlan plan = planner.createPlan(getTrueTime(), simulator.getRandom());
 
     assertThatThrownBy(
-            () -> planner.savePlan(plan, () -> runFor(archive.settings().getMaxSilence())))
+            () ->
+                planner.savePlan(
+                    plan, () -> runFor(archive.settings().getMaxSilence()), Runnable::run))
         .hasMessageContaining("is still uploading");
     assertThat(getArchive().listPlanIds()).isEmpty();
   }

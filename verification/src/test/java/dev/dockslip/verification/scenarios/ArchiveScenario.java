@@ -81,8 +81,7 @@ abstract class ArchiveScenario extends SimulatedScenario {
         planner
             .createPlan(getTrueTime(), simulator.getRandom())
             .addErasures(getArchive(), Runnable::run, Runnable::run);
-    planner.savePlan(plan, () -> {});
-    return plan;
+    return planner.savePlan(plan, () -> {}, Runnable::run);
   }
 
   List<String> listExpiredObjects(Instant time) throws IOException {

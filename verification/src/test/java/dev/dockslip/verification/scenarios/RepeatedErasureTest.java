@@ -87,6 +87,30 @@ final class RepeatedErasureTest extends ErasureScenario {
   }
 
   @Test
+  void onlyALostCallAfterTheErasurePausesTheKey() throws IOException {
+    String recreatedKey = "created again";
+    services.responder = RecordingServices::answerWithIndex;
+    startCluster();
+    Instant cutTime = waitForCutTime();
+    processEvents(List.of(KEY, recreatedKey), "call");
+    List<String> erasedCallIds = List.copyOf(services.getCallIds());
+    eraseKeys(List.of(KEY, recreatedKey));
+    processEvent(recreatedKey, "call");
+    runFor(UPLOAD_DURATION);
+    long firstTimelineId = getArchive().findLastTimelineId();
+
+    restoreState(cutTime);
+
+    assertThat(awaitResult(client.getAdmin().listPausedKeys(10)))
+        .singleElement()
+        .matches(pause -> pause.key().equals(recreatedKey))
+        .matches(pause -> erasedCallIds.stream().noneMatch(pause.error()::contains));
+    runFor(UPLOAD_DURATION);
+    getArchive().deleteObjects(getArchive().listObjectsBefore(firstTimelineId + 1));
+    assertThat(findMarkedObjects()).isEmpty();
+  }
+
+  @Test
   void newTimelineNeverHasShowsOrSendsTheKeysData() throws IOException {
     startCluster();
     fillKey();

@@ -7,6 +7,7 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,21 +41,7 @@ final class SplitRestoreTest extends ArchiveScenario {
         };
     startCluster();
     processEvents(KEYS, "send");
-    runFor(Duration.ofSeconds(10));
-    var _ = client.getClusterAdmin().startSplit(SplitScenario.MIDDLE_HASH);
-    waitUntil(
-        "the client has learned of the cutover",
-        () -> client.getPlacement().partitions().size() == 2);
-    Instant cutoverTime = getTrueTime();
-    runFor(Duration.ofSeconds(10));
-
-    Instant time = cutoverTime.minusMillis(100);
-    while (findChildState(time) != state) {
-      time = time.plusMillis(1);
-      assertThat(time)
-          .as("a time at which the child is %s", state)
-          .isBefore(cutoverTime.plusSeconds(1));
-    }
+    Instant time = splitAndFindTime(state);
     restoreCluster(new RestoreTarget(null, null, time), /* nodeCount= */ 3);
     producer = openProducer(ProducerSettings.named("main"));
     processEvents(KEYS, "send");
@@ -64,6 +51,24 @@ final class SplitRestoreTest extends ArchiveScenario {
     KEYS.forEach(key -> assertThat(readCount(key)).as(key).isEqualTo(4));
     assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
         .hasSameSizeAs(client.getPlacement().partitions());
+  }
+
+  @ParameterizedTest
+  @EnumSource(ChildState.class)
+  void keysWithLostCallsArePausedInParentAndChild(ChildState state) throws IOException {
+    eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
+    startCluster();
+    processEvents(KEYS, "kept");
+    Instant time = splitAndFindTime(state);
+    List<String> callingKeys = KEYS.subList(0, KEYS.size() / 2);
+    processEvents(callingKeys, "lost");
+    runFor(Duration.ofSeconds(2));
+
+    restoreCluster(new RestoreTarget(null, null, time), /* nodeCount= */ 3);
+
+    assertThat(awaitResult(client.getAdmin().listPausedKeys(KEYS.size())))
+        .map(Response.FailedInvocation::key)
+        .containsExactlyInAnyOrderElementsOf(callingKeys);
   }
 
   @Test
@@ -160,6 +165,26 @@ final class SplitRestoreTest extends ArchiveScenario {
         SplitScenario.findKey("large", Long.MAX_VALUE - Long.MAX_VALUE / 8, Long.MAX_VALUE), 100);
     store.setAvailable(true);
     runFor(Duration.ofSeconds(10));
+  }
+
+  /** Splits the partition, and returns a time at which the child had {@code state}. */
+  private Instant splitAndFindTime(ChildState state) throws IOException {
+    runFor(Duration.ofSeconds(10));
+    var _ = client.getClusterAdmin().startSplit(SplitScenario.MIDDLE_HASH);
+    waitUntil(
+        "the client has learned of the cutover",
+        () -> client.getPlacement().partitions().size() == 2);
+    Instant cutoverTime = getTrueTime();
+    runFor(Duration.ofSeconds(10));
+
+    Instant time = cutoverTime.minusMillis(100);
+    while (findChildState(time) != state) {
+      time = time.plusMillis(1);
+      assertThat(time)
+          .as("a time at which the child is %s", state)
+          .isBefore(cutoverTime.plusSeconds(1));
+    }
+    return time;
   }
 
   private ChildState findChildState(Instant time) throws IOException {

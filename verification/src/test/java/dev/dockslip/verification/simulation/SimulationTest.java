@@ -69,6 +69,7 @@ final class SimulationTest {
             "restore.active_children",
             "restore.cuts_moved_back",
             "restore.earlier_points",
+            "restore.keys_with_lost_calls",
             "restore.latest_points",
             "restore.repeated_steps",
             "operator.stop",

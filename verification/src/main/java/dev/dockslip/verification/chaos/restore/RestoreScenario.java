@@ -6,6 +6,8 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.DockslipException;
+import dev.dockslip.engine.key.KeyRow;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.ClusterRestore;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.cluster.LocalCluster;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -107,6 +110,7 @@ public final class RestoreScenario {
       cluster.start();
       figures.put("max_unavailable_ms", System.currentTimeMillis() - destructionTime);
       try (DockslipClient client = DockslipClient.connect(cluster.getClientAddresses())) {
+        resumeKeysOfLostCalls(client);
         checkLoss(load, awaitConsistentTallies(client, load), destructionTime);
         resendAndCheck(client, load);
         checkTexts(client, textAttemptCount);
@@ -163,6 +167,19 @@ public final class RestoreScenario {
         .setting("log.retention", settings.chooseBySize("256MiB", "8MiB"))
         .setting("archive.uri", settings.directory().resolve("archive").toString())
         .setting("archive.upload-interval", settings.chooseBySize("1s", "250ms"));
+  }
+
+  /** Texts have no archived intents, so the restore pauses the keys of those that it has lost. */
+  private void resumeKeysOfLostCalls(DockslipClient client) {
+    List<Response.FailedInvocation> pauses =
+        client.getAdmin().listPausedKeys(keyCount).join().stream()
+            .filter(pause -> pause.error().startsWith(KeyRow.LOST_CALL_PREFIX))
+            .toList();
+    figures.put("paused_key_count", (long) pauses.size());
+    pauses.stream()
+        .map(pause -> client.getAdmin().retryKey(pause.keyType(), pause.key()))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   /**

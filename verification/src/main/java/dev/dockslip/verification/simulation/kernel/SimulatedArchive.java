@@ -19,11 +19,13 @@ public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settin
         new UploadSettings(defaults.uploadInterval(), defaults.maxBacklogBytes(), 2 << 10));
   }
 
-  LogArchive createNodeArchive(UUID clusterId, SimulatedProcess process, RandomGenerator random) {
+  LogArchive createNodeArchive(
+      UUID clusterId, int nodeId, SimulatedProcess process, RandomGenerator random) {
     Executor executor = process.createThreadPool(store::drawLatencyNanos);
     return new NodeArchive(
         new Archive(store, clusterId),
+        nodeId,
         settings,
-        new UploadEnvironment(process, executor, executor, executor, random));
+        new UploadEnvironment(process, executor, executor, executor, executor, random));
   }
 }

@@ -453,7 +453,10 @@ public final class SimulatedNode {
             archive == null
                 ? null
                 : archive.createNodeArchive(
-                    cluster.getPlacement().clusterId(), process, simulator.getRandom().split()),
+                    cluster.getPlacement().clusterId(),
+                    getId(),
+                    process,
+                    simulator.getRandom().split()),
             this::handleError);
     Placement founding = cluster.getPlacement();
     boolean isFounder = founding.members().contains(member);

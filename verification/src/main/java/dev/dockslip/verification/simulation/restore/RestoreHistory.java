@@ -18,6 +18,7 @@ final class RestoreHistory {
   private static final String CONSISTENT_PREFIX = "ConsistentPrefix";
   private static final String LOST_INTERVAL = "LostIntervalIsComplete";
   private static final String ONE_ID_PER_HOLD = "OneIdPerHold";
+  private static final String LOST_CALL_PAUSES = "LostCallPausesItsKey";
   private static final String IDS_NEVER_REUSED = "IdsNeverReused";
   private static final String CALLS_SUSPENDED = "CallsSuspended";
   private static final String JOURNAL_MATCHES_STATE = "JournalMatchesState";
@@ -25,6 +26,11 @@ final class RestoreHistory {
   private final Map<String, String> requestsByCallId = new HashMap<>();
   private final Map<String, String> callIdsByHold = new HashMap<>();
   private final Set<String> heldSteps = new HashSet<>();
+
+  /** By request, the calls that had a record when they were sent, until their key is resumed. */
+  private final Map<String, RecordedCall> recordedCalls = new HashMap<>();
+
+  private record RecordedCall(String key, String callId) {}
 
   /** The first acknowledgement of each event that no restore has reported as possibly lost. */
   private final Map<String, Instant> acknowledgementTimes = new TreeMap<>();
@@ -36,8 +42,16 @@ final class RestoreHistory {
     acknowledgementTimes.putIfAbsent(event, time);
   }
 
-  void recordCall(String service, String step, String callId) {
+  void recordCall(String service, String step, String callId, boolean hasRecord) {
     String request = service + " " + step;
+    RecordedCall earlier = recordedCalls.get(request);
+    if (earlier != null && !earlier.callId().equals(callId)) {
+      addViolation(
+          LOST_CALL_PAUSES,
+          "%s has the ids %s and %s".formatted(request, earlier.callId(), callId));
+    } else if (hasRecord) {
+      recordedCalls.put(request, new RecordedCall(RestoreApplication.getKey(step), callId));
+    }
     String firstRequest = requestsByCallId.putIfAbsent(callId, request);
     if (firstRequest != null && !firstRequest.equals(request)) {
       addViolation(
@@ -64,6 +78,11 @@ final class RestoreHistory {
       suspendedServices = Set.of(RestoreApplication.TEXTS.name(), RestoreApplication.HOLDS.name());
       callIdsByHold.clear();
     }
+  }
+
+  /** Notes that an operator lets {@code key} repeat its lost calls. */
+  void recordResumedKey(String key) {
+    recordedCalls.values().removeIf(call -> call.key().equals(key));
   }
 
   void recordCallsEnabled() {

@@ -56,8 +56,7 @@ final class RestoreOperator {
                       .createPlan(
                           Instant.EPOCH.plusNanos(simulator.getEpochNanos()), simulator.getRandom())
                       .addErasures(archive, Runnable::run, Runnable::run);
-              planner.savePlan(plan, () -> {});
-              return plan;
+              return planner.savePlan(plan, () -> {}, Runnable::run);
             });
       } catch (ArchiveException refusal) {
         if (!isWithoutBackup(refusal)) {

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.restore;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dockslip.archive.Archive;
@@ -9,6 +10,7 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.split.ImportProgress;
 import dev.dockslip.protocol.Placement;
@@ -90,7 +92,8 @@ public final class RestoreSimulation {
             configuration.withNodeSettings(NodeSettings.DEFAULT),
             RestoreApplication.createApplication(),
             (service, callId, request, _, callback) -> {
-              history.recordCall(service.name(), new String(request, UTF_8), callId);
+              history.recordCall(
+                  service.name(), new String(request, UTF_8), callId, hasRecord(callId));
               simulator.schedule(
                   simulator.drawNanos(1, 100),
                   () -> callback.accept(new AttemptResult.Definite(0, request)));
@@ -259,7 +262,7 @@ public final class RestoreSimulation {
     cluster.getNodes().forEach(node -> node.setClockOffset(0));
     if (plan.isComplete() && simulator.drawChance(0.5)) {
       // Only the texts wait for an operator.
-      resendSources();
+      resendSources(client);
       checkSteps(client, /* isResent= */ true, plan);
     }
     history.recordCallsEnabled();
@@ -272,7 +275,7 @@ public final class RestoreSimulation {
                 .thenCompose(client.getAdmin()::enableCalls)
                 .thenApply(_ -> true));
     checkSteps(client, /* isResent= */ false, plan);
-    resendSources();
+    resendSources(client);
     checkSteps(client, /* isResent= */ true, plan);
     checkJournal(client, simulator.drawElement(RestoreApplication.KEYS));
   }
@@ -308,7 +311,30 @@ public final class RestoreSimulation {
     return new Archive(store, cluster.getPlacement().clusterId());
   }
 
-  private void resendSources() throws TimeoutException {
+  private boolean hasRecord(String callId) {
+    return store.getObjects().entrySet().stream()
+        .filter(object -> object.getKey().contains("/calls/"))
+        .anyMatch(object -> new String(object.getValue(), ISO_8859_1).contains(callId));
+  }
+
+  private void resumeKeysOfLostCalls(DockslipClient client) throws TimeoutException {
+    for (Response.FailedInvocation pause :
+        awaitResult(
+            "the paused keys are listed",
+            client.getAdmin().listPausedKeys(RestoreApplication.KEYS.size()))) {
+      if (pause.error().startsWith(KeyRow.LOST_CALL_PREFIX)) {
+        simulator.incrementCounter("restore.keys_with_lost_calls");
+        history.recordResumedKey(pause.key());
+        var _ =
+            awaitResult(
+                "key " + pause.key() + " is resumed",
+                client.getAdmin().retryKey(pause.keyType(), pause.key()).thenApply(_ -> true));
+      }
+    }
+  }
+
+  private void resendSources(DockslipClient client) throws TimeoutException {
+    resumeKeysOfLostCalls(client);
     producers.forEach(producer -> producer.start(cluster));
     waitUntil("the sources are sent", () -> producers.stream().allMatch(SourceProducer::isDone));
   }
@@ -318,6 +344,7 @@ public final class RestoreSimulation {
     long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
     List<Violation> violations;
     do {
+      resumeKeysOfLostCalls(client);
       simulator.runFor(POLL_INTERVAL);
       List<String> steps = new ArrayList<>();
       for (String key : RestoreApplication.KEYS) {
