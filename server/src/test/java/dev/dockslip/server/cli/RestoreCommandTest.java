@@ -9,9 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.CallRecordStore;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.client.Admin;
+import dev.dockslip.engine.call.CallRecord;
+import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.ScriptedApplication;
@@ -41,6 +45,8 @@ import tools.jackson.databind.JsonNode;
 class RestoreCommandTest {
   private static final List<String> KEYS = List.of("a", "b", "c", "d", "e", "f");
   private static final String ARCHIVE_URI = "s3://backups/fleet";
+  private static final String CALLING_KEY = "calling-key";
+  private static final String LOST_CALL_ID = "3e2e8035-9267-83c1-95cc-6a91c6bd4761";
 
   @TempDir Path directory;
 
@@ -51,7 +57,7 @@ class RestoreCommandTest {
     try (SeaweedServer server = new SeaweedServer(directory.resolve("store"))) {
       settings.putAll(server.getNodeSettings("fleet"));
       settings.put("archive.upload-interval", "200ms");
-      runAndDestroyCluster();
+      Instant timeBeforeCall = runAndDestroyCluster();
       settings.putAll(RestoreCommand.findClusterSettings(ARCHIVE_URI, settings));
       assertInitTakesTheClusterFromTheArchive();
       // This writes the configuration files, and leaves the data directories empty.
@@ -66,13 +72,29 @@ class RestoreCommandTest {
           .expectError("the archive starts at");
       assertThat(runCommand("restore", "--config", getFile(1), "--dry-run").expectSuccess())
           .contains("Lost interval: from ");
+      assertThat(
+              runCommand("restore", "--config", getFile(1), "--dry-run", "--time", timeBeforeCall)
+                  .expectSuccess())
+          .contains("These calls are lost", CALLING_KEY);
+      recordUnarchivedCall(KEYS.getFirst());
       JsonNode report = runCommand("restore", "--config", getFile(1), "--json").expectJson();
+      assertThat(report.get("lost_calls").findValuesAsString("key"))
+          .containsExactly(KEYS.getFirst());
       String plan = report.get("plan").asString();
       runCommand("restore", "--config", getFile(1), "--plan", plan).expectError("already holds");
       assertDamagedObjectLeavesNodeStopped(plan);
       runCommand("restore", "--config", getFile(2), "--plan", plan).expectSuccess();
 
       try (ScriptedCluster cluster = new ScriptedCluster(directory.resolve("new"), settings)) {
+        assertThat(cluster.waitUntilPaused(KEYS.getFirst()).error()).contains(LOST_CALL_ID);
+        Path dataDirectory = directory.resolve("new");
+        assertThat(
+                runCommand("key", "retry-all", "--data-directory", dataDirectory).expectSuccess())
+            .contains("0 of 0");
+        assertThat(
+                runCommand("key", "retry-all", "--lost-calls", "--data-directory", dataDirectory)
+                    .expectSuccess())
+            .contains("1 of 1");
         for (String key : KEYS) {
           cluster.runScript(key, Step.Action.INCREMENT.toStep());
           assertThat(
@@ -88,18 +110,65 @@ class RestoreCommandTest {
     }
   }
 
-  private void runAndDestroyCluster() throws IOException {
+  /** Returns an archived time before the call of {@link #CALLING_KEY}. */
+  private Instant runAndDestroyCluster() throws IOException {
     try (ScriptedCluster cluster = new ScriptedCluster(directory.resolve("old"), settings)) {
       KEYS.forEach(key -> cluster.runScript(key, Step.Action.INCREMENT.toStep()));
-      Instant processedTime = Instant.now();
-      for (Placement.Partition partition : cluster.client.getPlacement().partitions()) {
-        waitUntil(
-            "partition " + partition.id() + " is archived",
-            () -> isArchived(cluster.admin, partition.id(), processedTime));
-      }
+      waitUntilArchived(cluster);
+      Instant timeBeforeCall = Instant.now();
+      waitUntilArchived(cluster);
+      cluster.runScript(CALLING_KEY, Step.Action.CALL.with("hold"));
+      waitUntilArchived(cluster);
+      waitUntil("the call has a record", this::hasCallRecord);
       assertThat(runCommand("status", "--data-directory", directory.resolve("old")).expectSuccess())
           .contains("Archive lag: ")
           .doesNotContain("NO BACKUP");
+      return timeBeforeCall;
+    }
+  }
+
+  private void waitUntilArchived(ScriptedCluster cluster) {
+    Instant time = Instant.now();
+    for (Placement.Partition partition : cluster.client.getPlacement().partitions()) {
+      waitUntil(
+          "partition " + partition.id() + " is archived",
+          () -> isArchived(cluster.admin, partition.id(), time));
+    }
+  }
+
+  private boolean hasCallRecord() {
+    ServerConfiguration node =
+        LocalCluster.findConfiguration(directory.resolve("old")).orElseThrow();
+    try (ObjectStore store = node.archive().openStore()) {
+      Archive archive = new Archive(store, node.placement().clusterId());
+      return !archive.getCallRecords().listItems(0, 0).isEmpty();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Stores what a call after the last upload leaves, without a race against that upload. */
+  private void recordUnarchivedCall(String key) throws IOException {
+    ServerConfiguration node = ServerConfiguration.load(getFile(1));
+    long time = Instant.now().toEpochMilli();
+    CallRecord call =
+        new CallRecord(
+            new KeyId(ScriptedApplication.SCRIPTS.name(), key),
+            LOST_CALL_ID,
+            "hold",
+            "payments",
+            /* partition= */ 0,
+            /* commitIndex= */ Long.MAX_VALUE,
+            time,
+            time,
+            /* hasArchivedIntent= */ false);
+    try (ObjectStore store = node.archive().openStore()) {
+      CallRecordStore records = new Archive(store, node.placement().clusterId()).getCallRecords();
+      records.writeRecords(
+          records
+              .createItem(/* timelineId= */ 0, node.nodeId(), time + 1, /* randomId= */ 0)
+              .name(),
+          call.writeTo(new ByteWriter()));
     }
   }
 

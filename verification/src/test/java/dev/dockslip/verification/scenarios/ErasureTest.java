@@ -226,6 +226,7 @@ final class ErasureTest extends ErasureScenario {
     startCluster();
     processEvent(KEY, MARKER + " async");
     processEvents(OTHER_KEYS, "before");
+    waitUntil("the call is in flight", () -> !services.getAttempts().isEmpty());
     CompletableFuture<Void> delayed = client.getAdmin().eraseKey(ITEMS.name(), KEY);
     runFor(Duration.ofMillis(200));
 
@@ -234,6 +235,37 @@ final class ErasureTest extends ErasureScenario {
     assertThat(delayed).isNotDone();
     awaitResult(delayed);
     assertThat(listKeys(ALL_ITEMS)).isEmpty();
+  }
+
+  @Test
+  void verificationNamesTheErasureWhileACallRecordHasTheKey() throws IOException {
+    setDeadline(Duration.ofSeconds(4));
+    partitionCount = 1;
+    services.responder = RecordingServices::answerWithIndex;
+    startCluster();
+    processEvent(KEY, "call");
+    eraseKey();
+    boolean hasOnlyCallRecords = false;
+
+    for (int count = 0; count < 40; count++) {
+      processEvent("other", "event");
+      runFor(Duration.ofSeconds(3));
+      expireArchive();
+      List<String> names = findMarkedObjects();
+      hasOnlyCallRecords |=
+          names.stream().anyMatch(name -> name.contains("/calls/"))
+              && names.stream().noneMatch(name -> name.contains("/log/"));
+      assertThat(
+              ArchiveVerifier.verifyArchive(
+                      getArchive(), getTrueTime(), Runnable::run, Runnable::run)
+                  .problems()
+                  .isEmpty())
+          .as("whether the verification passes with %s", names)
+          .isEqualTo(names.isEmpty());
+    }
+
+    assertThat(hasOnlyCallRecords).isTrue();
+    assertThat(findMarkedObjects()).isEmpty();
   }
 
   @Test

@@ -153,6 +153,8 @@ enum Mutation {
       Rewrite.replaceResult(
           "engine.archive.ArchiveBarrier.recordProgress", "archivedIndex", Long.MAX_VALUE),
       "OneIdPerHold"),
+  LOST_CALL_PAUSES_NO_KEY(
+      Rewrite.skip("engine.call.LostCallPauses.pauseKey", "save"), "LostCallPausesItsKey"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult(
           "engine.journal.Journal.getOpenEntryBytes", "GETFIELD reservedBytes", 0L),
