@@ -37,3 +37,17 @@ stops being certain if the old object was also stored elsewhere, or the run has 
 only caught an unchanged object from another value, and the audit then gave `current.set(next.withEta(eta))` the hold of the previous stop.
 
 Jackson's generator knows the object that it is writing, so a `PrettyPrinter` collects the identities without a second reflection over users' classes.
+
+## A rebuilt nested record (J33, open)
+
+The old code's `stops.set(0, new Stop(stop.id(), eta))` can stand for two programs. In the new version, one copies the hold and the other starts without it. Both old programs read the same
+objects and write the same bytes, so no rule on reads and writes is right for both. The remaining ideas were checked against that pair:
+
+| idea | verdict |
+| --- | --- |
+| The new object shares a Java reference, such as its id string, with exactly one removed object | That shows a derivation, but not the same entity: a replacement stop takes over the address |
+| Only one field differs | `withEta` and `withId` look the same |
+| Keep the fields as an orphan of the key, for the new version | The new version has the same doubt, and meanwhile reads a null hold |
+| An annotation that names the identity | It has to be in the old version, which could as well declare the field |
+
+The pause is the only answer that loses and invents nothing. `AddedFieldTest.rebuiltNestedRecordKeepsItsAddedField` is expected to fail.

@@ -46,7 +46,7 @@ The check calls the getter instead. That initializes a Kotlin `lazy` property, s
 
 ## Open
 
-- `insured` is taken for the absent boolean `isInsured` only if it holds a spelling of a boolean, so a misspelled one is ignored, as in the release (SPELLING-F2).
+- `insured` is taken for the absent boolean `isInsured` only if it holds a spelling of a boolean, or [one with a typo](bugs/SPELLING-F2-misspelled-boolean.md), which is refused.
   The prefix needs a capital or a separator after it, since `issued` once filled an absent `sued`.
 - A class whose constructor converts or reorders its arguments, and which also has an initializer, cannot omit that property.
 - Not tried: stored dead letters and emits across the upgrade, and data of formats 1 and 2.

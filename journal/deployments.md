@@ -95,6 +95,5 @@ bucket. Refilling at the limit ÷ 1.12 makes the limit hold in every window, not
 | The issuer is cut off | 536 | 600 |
 | The issuer is drained, with two new nodes | 5,341 | 6,000 |
 
-The costs: a round trip before a limited call, no limited calls while the issuer's partition has no
-leader, and none from a node whose round trip exceeds 100 ms. A validity that adapts to the round trip
-would need a log of grants at the issuer, and a wait of a whole window after each failover.
+The costs were a round trip before a limited call, no limited calls while the issuer's partition had no
+leader, and none from a node whose round trip exceeded 100 ms. [Extended permits and loans](rate-limit-permits.md) removed the last two.

@@ -66,7 +66,7 @@ Seven failed, and none lost or repeated anything. The run was stopped there, sho
 | --- | --- | --- | --- |
 | 5107666 | `TimersOrderedWithInputs` | The client sent its answer to a former leader's query to the successor. That node took the other's clock for a sample, and so converted the client's times 203 ms too late: a watermark of 6.002 s covered an input of 5.802 s | **A wrong answer of the product.** Fixed: a client answers only the node that its route leads to (`RoutingTest`) |
 | 5101083, 5106833 | the same | The first instance was fenced and killed without an outcome, before its position was used. The checker took that submission's time, and not that of the copy that ran | The checker is wrong, and is not fixed |
-| 5111912 | `FailuresHaveCause` | After a refusal, retries alternated between two versions, as documented. The checker finds the script through an attempt of the call, and this call had none | Probably the checker; not fixed |
+| 5111912 | `FailuresHaveCause` | After a refusal, retries alternated between two versions, as documented. The checker finds the script through an attempt of the call, and this call had none | The checker, [fixed later](bugs/J42-failure-checker.md) |
 | 5103375, 5107633, 5111287 | `TimersTimely` | A timer was 5.2, 5.6 and 18 s late | Not traced. Nor is 5000917 of `81b1ca86`, with 6 s |
 
 **Failed attempt.** We let a later submission replace an earlier one if its epoch was higher and its position unused when its partition opened it. Both seeds of the second row then passed, but

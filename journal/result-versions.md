@@ -45,3 +45,13 @@ A write of the same bytes is no effect. Only a leader's run is checked, because 
 
 A version that leaves any effect for an unknown name, such as a count of all results, has handled the result as far as the runtime can tell.
 A result that has returned to its version is a difference in a replay on the current one.
+
+Two more kinds of evidence were considered for that remainder, and not built:
+
+| evidence | verdict |
+| --- | --- |
+| A second run with a made-up name leaves other effects | A handler with one kind of call never reads the name, and the freight example handles texts in its `default` branch. Each of their keys with an open call would pause after a deployment by restarts |
+| The name is a constant in the call's jar, and not in the current one | It needs the call's jar, whose absence is the remaining case |
+
+A handler that counts every result, and one that records a hold by the same count, give the runtime the same run. `ResultVersionTest.resultOfARetiredVersionPausesIfTheCurrentOneOnlyCountsIt`
+is expected to fail, and `versionConsumesAForeignResultWithAnEffectOrByAbandoningIt` requires the opposite of the same handler.

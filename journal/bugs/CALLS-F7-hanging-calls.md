@@ -36,3 +36,6 @@ ending attempts early would break `timeout`.
 
 **Cost.** Retries after timeouts get half of the slots, and an outage by timeouts has up to four slow probes beside the
 new calls' one. While many attempts time out, a backlog drains with three quarters of the slots.
+
+**Why K16 has no fix.** If *n* first attempts hang per `timeout`, and they look like the others, then starting every call promptly keeps *n* attempts in flight. With *n* above `maxConcurrency`, either
+that limit or a healthy call's latency gives way. Slots per call name would help only where the name tells the two apart, and would idle slots for every service with one busy name.

@@ -27,3 +27,14 @@
 **Cost.** Nothing outside a handover. A hung process delays its restart by 10 minutes instead of 30 s. Records that were proposed before the signal still precede the results.
 
 **Tests.** `ShutdownDeadlineTest.shutdownSendsEachResponseOnce`. `answeredCallsSurviveAKillBeforeTheirResponsesHaveCrossedTheLink` is expected to fail.
+
+**A limit on the calls in flight** was then measured in the simulator (`experiments/call-admission`). The service answers after 500 ms. After 512 small responses, it gives 40 of 200 KB, the links fall to 60 KB/s, and the kill follows the signal after 20 s.
+
+| at-most-once calls in flight per node | 1 | 2 | 4 | 8 | 16 | 40 | 256 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| calls per second before, rounded down | 1 | 3 | 7 | 15 | 31 | 78 | 499 |
+| unknown calls | 1 | 0 | 0 | 2 | 10 | 34 | 34 |
+
+The one unknown call at a limit of 1 was not traced. A limit that helps costs 98% of the rate, and it would have to hold all the time: until the calls have left, this run equals one whose responses stay small and whose links stay fast.
+A limit that adapts to observed sizes and bandwidth therefore admits the same calls in both. `ResponseBudget` already applies the sizes. An application that needs the bound can set it with `maxConcurrency`.
+The same argument covers [AUDIT-F5](AUDIT-F5-shutdown-during-responses.md): for any bound on the exit there is a link that cannot carry one admitted response in that time.

@@ -1,8 +1,8 @@
-# SPEED-F1: the earlier `replay` fails on format 5
+# SPEED-F1: the earlier `replay` failed on format 5
 
-**Open.** A model tester found it in a rolling upgrade from `103c1311`, and repeated it three times. A key without a call replays.
-
-`dockslip replay` of `103c1311` exits with `unknown trigger tag 9` and a stack trace, on a key whose `onCallResult` has had an asynchronous call's result. No data is affected.
-
-Replay reads raw `StoredRecord`s, and format 5 added that tag (`Trigger.AsyncResult.NEEDS_HANDLER_TAG`). The released program cannot be changed, so a node would have to
-rewrite each record for it. That code would exist only for an earlier program, and was not built. The changelog's upgrade steps name the limit. No test shows it, because it needs the released program.
+- **Found by** a model tester in a rolling upgrade from `103c1311`. That release's `dockslip replay` exited with `unknown trigger tag 9` on a key whose `onCallResult` had had an asynchronous call's result.
+- **Cause:** a replay reads `StoredRecord`s, which belong to client protocol 3. Format 5 added a trigger tag for a flag that only a leader needs, and the records passed it on.
+- **Fix:** `StoredRecord.encode` omits the leader's fields of a trigger, for every client. The protocol is then the one that its version names.
+- **Wrong guess:** that a node would have to rewrite records only for an earlier program. No replay needs the flag: a candidate without `onCallResult` differs by its missing effects.
+- **Cost:** a replay no longer reports a candidate that lacks `onCallResult` for a result whose run had no effect.
+- **Test:** `CallRowFormatTest.recordForAReplayHasOnlyTheTriggerOfTheClientProtocol`.

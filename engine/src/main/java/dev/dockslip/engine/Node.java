@@ -140,7 +140,7 @@ public final class Node {
     callScheduler =
         new CallScheduler(
             configuredApplication,
-            new NodePermitNetwork(partitions, replication),
+            new NodePermitNetwork(nodeId, partitions, replication),
             environment.eventLoop(),
             environment.serviceTransport(),
             environment.random(),

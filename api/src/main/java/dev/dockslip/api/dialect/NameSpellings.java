@@ -247,7 +247,8 @@ public final class NameSpellings extends ValueDeserializerModifier {
           }
           // Next to isInsured, "insured" may as well name a person or an amount.
           if (normalizeName(name).equals(names.booleanVariants.get(target))
-              && !ScalarSpellings.isBoolean(object.getValue(name, context))) {
+              && !ScalarSpellings.isBoolean(object.getValue(name, context))
+              && !ScalarSpellings.isMisspelledBoolean(object.getValue(name, context))) {
             continue;
           }
           String earlierName = namesByTarget.putIfAbsent(target, name);

@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -217,6 +218,34 @@ public final class ScalarSpellings extends ValueDeserializerModifier {
   /** Returns whether {@code value} is a spelling of true or false. */
   static boolean isBoolean(JsonNode value) {
     return value.isValueNode() && readBoolean(value.asString()) != null;
+  }
+
+  /**
+   * Returns whether one wrong, missing, added or swapped letter follows the start of true or false.
+   */
+  static boolean isMisspelledBoolean(JsonNode value) {
+    if (!value.isString()) {
+      return false;
+    }
+    String text = value.asString().strip().toLowerCase(Locale.ROOT);
+    return (text.startsWith("t") && differsByOneTypo(text, "true"))
+        || (text.startsWith("f") && differsByOneTypo(text, "false"));
+  }
+
+  private static boolean differsByOneTypo(String text, String word) {
+    int index = Arrays.mismatch(text.toCharArray(), word.toCharArray());
+    if (index < 0) {
+      return false;
+    }
+    String actual = text.substring(index);
+    String expected = word.substring(index);
+    String actualTail = actual.isEmpty() ? "" : actual.substring(1);
+    String expectedTail = expected.isEmpty() ? "" : expected.substring(1);
+    return actualTail.equals(expectedTail)
+        || actualTail.equals(expected)
+        || actual.equals(expectedTail)
+        || (expected.length() > 1
+            && actual.equals("" + expected.charAt(1) + expected.charAt(0) + expected.substring(2)));
   }
 
   private static @Nullable Boolean readBoolean(String text) {

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.dockslip.api.Codec;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -258,10 +257,15 @@ class HandwrittenClassTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "SPELLING-F2", message = "Expecting code to raise a throwable")
   void misspelledBooleanUnderTheNameWithoutThePrefixIsUndecodable() {
-    assertThatThrownBy(() -> decodeJson(Reading.class, "{'insured':'ture'}"))
-        .isInstanceOf(JacksonException.class);
+    for (String text : List.of("ture", "tru", "truee", "Trie", "FLASE", "fals", "fasle", "flse")) {
+      assertThatThrownBy(() -> decodeJson(Reading.class, "{'insured':'" + text + "'}"), text)
+          .isInstanceOf(JacksonException.class)
+          .hasMessageContaining(text);
+    }
+    for (String text : List.of("Prue", "Trudy", "Falstaff", "truck", "")) {
+      assertThat(decodeJson(Reading.class, "{'insured':'" + text + "'}").isInsured()).isNull();
+    }
   }
 
   record Claim(Boolean sued) {}

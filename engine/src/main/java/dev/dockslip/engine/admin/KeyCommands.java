@@ -1,6 +1,8 @@
 package dev.dockslip.engine.admin;
 
+import dev.dockslip.engine.call.CallQueues;
 import dev.dockslip.engine.call.CallResults;
+import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.history.StoredRecord;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.invocation.Execution;
@@ -24,6 +26,7 @@ public final class KeyCommands {
   private final RunnableKeys runQueue;
   private final InvocationRecorder recorder;
   private final CallResults callResults;
+  private final CallQueues callQueues;
   private final DeadLetters deadLetters;
   private final IdempotencyTable idempotencyKeys;
 
@@ -31,13 +34,14 @@ public final class KeyCommands {
       KeyStore keys,
       RunnableKeys runQueue,
       InvocationRecorder recorder,
-      CallResults callResults,
+      Calls calls,
       DeadLetters deadLetters,
       IdempotencyTable idempotencyKeys) {
     this.keys = keys;
     this.runQueue = runQueue;
     this.recorder = recorder;
-    this.callResults = callResults;
+    callResults = calls.results();
+    callQueues = calls.queues();
     this.deadLetters = deadLetters;
     this.idempotencyKeys = idempotencyKeys;
   }
@@ -174,8 +178,11 @@ public final class KeyCommands {
   }
 
   private void redriveDeadLetter(KeyRow row, long invocationId) {
-    Invocation invocation =
-        deadLetters.remove(row.id, invocationId).withoutUnroutedCall().toRedriven();
+    Invocation letter = deadLetters.remove(row.id, invocationId);
+    if (callQueues.repeatUnroutedCall(row.id, letter)) {
+      return;
+    }
+    Invocation invocation = letter.withoutUnroutedCall().toRedriven();
     keys.appendUnqueuedInput(row, invocation);
     keys.save(row);
     recorder.reportRedriven(row.id, invocation);

@@ -27,6 +27,7 @@ final class AttemptEvaluator {
   record Retry(String reason, long delayMillis, boolean isRequested) implements Decision {}
 
   private final RandomGenerator random;
+  private final RouteOutages routeOutages = new RouteOutages();
 
   AttemptEvaluator(RandomGenerator random) {
     this.random = random;
@@ -36,6 +37,7 @@ final class AttemptEvaluator {
     if (result instanceof AttemptResult.NotProcessed || result instanceof AttemptResult.Ambiguous) {
       attempt.call.endRepetition();
     }
+    routeOutages.recordResult(attempt.call.request, result, nowNanos);
     return evaluateResult(attempt, result, nowNanos);
   }
 
@@ -94,6 +96,12 @@ final class AttemptEvaluator {
     if (!isFinalRepetition(attempt, provisional.retryAfterMillis(), nowNanos)) {
       return createRetry(attempt.call, reason, provisional.retryAfterMillis());
     }
+    // A rolling deployment still has successes for a while after the call's first attempt.
+    Duration minOutage = getRepetitionTime(attempt.call).dividedBy(2);
+    if (!provisional.isConflict()
+        && routeOutages.hasOutage(attempt.call.request, minOutage, nowNanos)) {
+      return createRetry(attempt.call, reason + ", as for all recent calls", 0);
+    }
     // A missing route or a conflict says nothing about an earlier attempt, under any policy.
     return attempt.call.lastAmbiguityNanos == null || mayOverlapEarlierAttempt(attempt)
         ? evaluateResult(attempt, provisional.refusal(), nowNanos)
@@ -110,9 +118,13 @@ final class AttemptEvaluator {
   /** Notes an answer that may be temporary. One that asks for a retry is never final. */
   private static boolean isFinalRepetition(Attempt attempt, long retryAfterMillis, long nowNanos) {
     Duration age = Duration.ofNanos(attempt.startNanos - attempt.call.recordRepetition(nowNanos));
-    return retryAfterMillis == 0
-        && age.compareTo(MIN_REPETITION_TIME) >= 0
-        && age.compareTo(attempt.call.maxProcessingTime) >= 0;
+    return retryAfterMillis == 0 && age.compareTo(getRepetitionTime(attempt.call)) >= 0;
+  }
+
+  private static Duration getRepetitionTime(PendingCall call) {
+    return call.maxProcessingTime.compareTo(MIN_REPETITION_TIME) > 0
+        ? call.maxProcessingTime
+        : MIN_REPETITION_TIME;
   }
 
   private boolean mayOverlapEarlierAttempt(Attempt attempt) {

@@ -6,7 +6,10 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.invocation.Execution;
+import dev.dockslip.engine.invocation.Invocation;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.LeaderHost;
@@ -144,7 +147,49 @@ public final class CallQueues {
             StoredCall.Attempts.NONE,
             CallOrigin.of(application, policy),
             /* mayHaveLostAttempt= */ run.invocation.id() <= journal.getHeader().getIdRangeStart());
-    CallQueue queue = requireNonNull(queues.get(new QueueId(request.service(), isBacklog)));
+    enqueueCall(call, isBacklog);
+  }
+
+  /**
+   * Adds the asynchronous call again whose missing route has caused the dead letter {@code
+   * invocation}. Returns false if there is none, or if a later call may depend on its refusal.
+   */
+  public boolean repeatUnroutedCall(KeyId keyId, Invocation invocation) {
+    if (!(invocation.trigger() instanceof Trigger.AsyncResult result)
+        || result.unroutedRequest() == null
+        || !invocation.calls().isEmpty()
+        || !context.application().services().containsKey(result.service())) {
+      return false;
+    }
+    String version = invocation.pin().version();
+    ServicePolicy policy =
+        requireNonNull(
+                context
+                    .services()
+                    .selectBinding(result.service(), CallOrigin.UNKNOWN.withVersion(version)))
+            .policy();
+    StoredCall.Mode asyncMode =
+        result.needsHandler() ? StoredCall.Mode.ASYNC_WITH_HANDLER : StoredCall.Mode.ASYNC;
+    enqueueCall(
+        new StoredCall(
+            keyId,
+            new CallRequest(
+                result.callId(), result.name(), result.service(), result.unroutedRequest()),
+            result.isLate() ? StoredCall.Mode.LATE : asyncMode,
+            computeDeadline(policy),
+            result.traceContext(),
+            context.clock().getTime(),
+            /* waitEndTime= */ TimeIndex.NO_TIME,
+            /* stopTime= */ TimeIndex.NO_TIME,
+            StoredCall.Attempts.NONE,
+            new CallOrigin(version, policy.timeout(), policy.maxProcessingTime()),
+            /* mayHaveLostAttempt= */ invocation.id() <= journal.getHeader().getIdRangeStart()),
+        /* isBacklog= */ true);
+    return true;
+  }
+
+  private void enqueueCall(StoredCall call, boolean isBacklog) {
+    CallQueue queue = requireNonNull(queues.get(new QueueId(call.request().service(), isBacklog)));
     long sequence = ++journal.getHeader().lastCallSequence;
 
     table.add(queue.createKey(sequence), call);

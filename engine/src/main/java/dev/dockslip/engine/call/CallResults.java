@@ -15,6 +15,7 @@ import dev.dockslip.engine.key.KeyLogging;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.Violation;
@@ -37,11 +38,16 @@ public final class CallResults {
   private static final String STOP_CAUSE = "was stopped by an operator";
   private static final int MAX_REASON_LENGTH = 1024;
 
+  /** The first format version with {@link Trigger.AsyncResult#unroutedRequest}. */
+  private static final int UNROUTED_REQUEST_FORMAT_VERSION = 5;
+
+  private final LeaderHost host;
   private final Journal journal;
   private final KeyStore keys;
   private final ServiceBindings services;
 
   CallResults(LeaderContext context, KeyStore keys) {
+    host = context.host();
     this.journal = context.journal();
     this.keys = keys;
     services = context.services();
@@ -237,6 +243,9 @@ public final class CallResults {
   private void deliverResult(KeyRow row, StoredCall call, AttemptResult.Definite result) {
     CallRequest request = call.request();
     if (call.isAsync()) {
+      boolean keepsRequest =
+          result.hasFoundNoRoute()
+              && host.getPlacement().formatVersion() >= UNROUTED_REQUEST_FORMAT_VERSION;
       Trigger trigger =
           new Trigger.AsyncResult(
               request.service(),
@@ -246,7 +255,8 @@ public final class CallResults {
               result.refusalStatus(),
               result.body(),
               call.traceContext(),
-              /* needsHandler= */ call.mode() == StoredCall.Mode.ASYNC_WITH_HANDLER);
+              /* needsHandler= */ call.mode() == StoredCall.Mode.ASYNC_WITH_HANDLER,
+              keepsRequest ? request.body() : null);
       String version = call.origin().version();
       VersionPin pin =
           version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);

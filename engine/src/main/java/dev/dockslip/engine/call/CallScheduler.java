@@ -3,6 +3,7 @@ package dev.dockslip.engine.call;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.invocation.UnboundedWaitWarnings;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.message.PermitMessage;
@@ -19,13 +20,16 @@ import java.util.random.RandomGenerator;
 public final class CallScheduler {
   private final Map<String, ServiceQueue> queues = new LinkedHashMap<>();
 
-  /** Created on demand, because other nodes may run a version with other services or limits. */
+  /**
+   * Also created on demand, because other nodes may run a version with other services or limits.
+   */
   private final Map<String, PermitIssuer> issuers = new LinkedHashMap<>();
 
   private final PermitNetwork network;
   private final EventLoop eventLoop;
   private final Function<Application.ServiceBinding, ServiceQueue> queueFactory;
   private final BooleanSupplier isDeliveringBacklog;
+  private final UnboundedWaitWarnings waitWarnings = new UnboundedWaitWarnings();
   private long maxTimeoutNanos;
 
   /** Creates a scheduler whose responses take up to a quarter of {@code maxBufferBytes}. */
@@ -58,6 +62,10 @@ public final class CallScheduler {
                 .reduce(maxTimeoutNanos, Math::max);
     for (Application.ServiceBinding service : application.services().values()) {
       queues.computeIfAbsent(service.name(), _ -> queueFactory.apply(service)).setService(service);
+      if (Double.isFinite(service.policy().maxRatePerSecond())) {
+        // The loans and the wait after an election then precede the first call.
+        var _ = getIssuer(service.name(), service.policy().maxRatePerSecond());
+      }
     }
   }
 
@@ -67,11 +75,20 @@ public final class CallScheduler {
   }
 
   public void handlePermitMessage(int senderId, PermitMessage message) {
+    long nowNanos = eventLoop.getNanoTime();
     switch (message) {
       case PermitMessage.Demand demand ->
-          issuers
-              .computeIfAbsent(demand.service(), service -> new PermitIssuer(service, network))
-              .handleDemand(senderId, demand, eventLoop.getNanoTime());
+          getIssuer(demand.service(), 0).handleDemand(senderId, demand, nowNanos);
+      case PermitMessage.ExtendedDemand extended ->
+          getIssuer(extended.service(), 0).handleExtendedDemand(senderId, extended, nowNanos);
+      case PermitMessage.LoanRequest request -> {
+        ServiceQueue queue = queues.get(request.service());
+        getIssuer(request.service(), 0)
+            .handleLoanRequest(
+                senderId, request, queue != null && queue.hasExtendedPermits(nowNanos), nowNanos);
+      }
+      case PermitMessage.Loan loan ->
+          getIssuer(loan.service(), 0).acceptLoan(senderId, loan, nowNanos);
       case PermitMessage.Grant grant -> {
         ServiceQueue queue = queues.get(grant.service());
         if (queue != null) {
@@ -79,6 +96,17 @@ public final class CallScheduler {
         }
       }
     }
+  }
+
+  private PermitIssuer getIssuer(String service, double initialRatePerSecond) {
+    return issuers.computeIfAbsent(
+        service,
+        _ -> new PermitIssuer(service, initialRatePerSecond, network, eventLoop.getNanoTime()));
+  }
+
+  /** Thread-safe. */
+  public UnboundedWaitWarnings getWaitWarnings() {
+    return waitWarnings;
   }
 
   /** Returns whether any call has no result yet. */

@@ -4,6 +4,8 @@ import dev.dockslip.protocol.message.PermitMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,11 +14,15 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>It issues only under a partition's lease, and starts each term empty, so two issuers never
  * spend the same time. The attempts of any second use the tokens of that second, of the {@link
- * #VALIDITY_NANOS} before it and of one full bucket; the refill rate is lowered by that much.
+ * #VALIDITY_NANOS} before it and of one full bucket; the refill rate is lowered by that much. While
+ * a permit with a longer validity can fall into such a second, it is lowered further.
  */
 final class PermitIssuer {
-  /** How long after its demand was sent a permit may be used. It bounds the round trip. */
+  /** How long after its demand was sent a permit may be used, unless the demand is extended. */
   static final long VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Bounds the round trip. A longer one would prolong each change of the issuer. */
+  static final long MAX_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A node repeats an unanswered demand this often. */
   static final long DEMAND_INTERVAL_NANOS = VALIDITY_NANOS / 2;
@@ -36,7 +42,13 @@ final class PermitIssuer {
   private final Map<Integer, WaitingDemand> liveDemands = new LinkedHashMap<>();
 
   private final Map<Integer, WaitingDemand> backlogDemands = new LinkedHashMap<>();
-  private long term;
+
+  /** Until when each extended validity lowers the refill rate. */
+  private final NavigableMap<Long, Long> endTimesByValidity = new TreeMap<>();
+
+  private final RateShares shares;
+  private double ratePerSecond;
+  private long epoch;
   private double tokensPerNano;
   private double tokens;
   private long refillNanos;
@@ -44,17 +56,36 @@ final class PermitIssuer {
   /** The permits that the backlog is owed, in units of 1/{@code BACKLOG_TURN_INTERVAL}. */
   private long backlogCredit;
 
-  PermitIssuer(String service, PermitNetwork network) {
+  /** {@code ratePerSecond} holds until a demand names another. */
+  PermitIssuer(String service, double ratePerSecond, PermitNetwork network, long nowNanos) {
+    this.ratePerSecond = ratePerSecond;
+    shares = new RateShares(service, network, nowNanos);
     this.service = service;
     this.network = network;
   }
 
+  void handleLoanRequest(
+      int issuerId, PermitMessage.LoanRequest request, boolean hasExtendedPermits, long nowNanos) {
+    shares.lendShares(issuerId, request, hasExtendedPermits, nowNanos);
+  }
+
+  void acceptLoan(int lenderId, PermitMessage.Loan loan, long nowNanos) {
+    shares.acceptLoan(lenderId, loan, nowNanos);
+    refillTokens(nowNanos);
+  }
+
+  void handleExtendedDemand(int nodeId, PermitMessage.ExtendedDemand extended, long nowNanos) {
+    long validityNanos = extended.validityNanos();
+    endTimesByValidity.put(validityNanos, nowNanos + validityNanos + WINDOW_NANOS);
+    handleDemand(nodeId, extended.demand(), nowNanos);
+  }
+
   /** Answers a live demand at once if it competes with no other, and queues any other. */
   void handleDemand(int nodeId, PermitMessage.Demand demand, long nowNanos) {
+    ratePerSecond = demand.ratePerSecond();
     if (!refillTokens(nowNanos)) {
       return;
     }
-    tokensPerNano = demand.ratePerSecond() / (WINDOW_NANOS + VALIDITY_NANOS + BURST_NANOS);
     (demand.isBacklog() ? backlogDemands : liveDemands)
         .put(nodeId, new WaitingDemand(demand, nowNanos));
     if (backlogDemands.isEmpty() && liveDemands.size() == 1 && tokens >= demand.permitCount()) {
@@ -68,7 +99,7 @@ final class PermitIssuer {
           .values()
           .removeIf(waiting -> nowNanos - waiting.arrivalNanos() > MAX_DEMAND_AGE_NANOS);
     }
-    if (!refillTokens(nowNanos)) {
+    if (!refillTokens(nowNanos) || tokens < 1) {
       return;
     }
     // A grant ends its demand, so the backlog's single grant must include what live calls leave.
@@ -86,17 +117,24 @@ final class PermitIssuer {
 
   /** Returns false if this node may not issue now. */
   private boolean refillTokens(long nowNanos) {
-    long leaseTerm = network.getLeaseTerm(service);
-    if (leaseTerm == 0) {
+    boolean mayIssue = shares.refreshShares(nowNanos);
+    if (shares.getEpoch() != epoch) {
+      epoch = shares.getEpoch();
+      tokens = 0;
+      tokensPerNano = 0;
+    }
+    if (!mayIssue) {
       return false;
     }
-    tokens =
-        leaseTerm == term
-            ? Math.min(
-                1 + tokensPerNano * BURST_NANOS, tokens + (nowNanos - refillNanos) * tokensPerNano)
-            : 0;
-    term = leaseTerm;
+    tokens += (nowNanos - refillNanos) * tokensPerNano;
     refillNanos = nowNanos;
+    endTimesByValidity.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+    long validityNanos =
+        endTimesByValidity.isEmpty() ? VALIDITY_NANOS : endTimesByValidity.lastKey();
+    tokensPerNano =
+        shares.computeUsableRate(ratePerSecond) / (WINDOW_NANOS + validityNanos + BURST_NANOS);
+    tokens = Math.min(tokens, tokensPerNano > 0 ? 1 + tokensPerNano * BURST_NANOS : 0);
+    tokens -= shares.takeRoundingDebt(ratePerSecond);
     return true;
   }
 

@@ -191,6 +191,10 @@ final class ServiceQueue {
     startAttempts();
   }
 
+  boolean hasExtendedPermits(long nowNanos) {
+    return livePermits.hasExtendedPermits(nowNanos) || backlogPermits.hasExtendedPermits(nowNanos);
+  }
+
   boolean hasCalls() {
     return !sentAttempts.isEmpty() || countWaitingCalls() > 0;
   }
@@ -426,7 +430,7 @@ final class ServiceQueue {
       } else if (call.isAtMostOnce()) {
         // A crash makes each marked call unknown, so only as many as can soon be sent are marked.
         return countUnsentAttempts()
-            < policy.maxRatePerSecond() * PermitIssuer.VALIDITY_NANOS / 1e9;
+            < policy.maxRatePerSecond() * getPermits(priority).getValidityNanos() / 1e9;
       } else {
         return preparePermit(priority, Math.min(calls.size(), slotCount), nowNanos);
       }

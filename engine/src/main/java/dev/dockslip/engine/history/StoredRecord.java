@@ -66,6 +66,7 @@ public record StoredRecord(
   /** Returns the form in which a replay receives this record. */
   public byte[] encode() {
     return invocation
+        .withoutLeaderFields()
         .writeTo(new ByteWriter(512).writeByte(VERSION).writeVarint(previousIndex))
         .writeString(error)
         .writeBytes(inlineData)

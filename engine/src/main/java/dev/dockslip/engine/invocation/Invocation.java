@@ -293,6 +293,24 @@ public record Invocation(
         asyncCallIds);
   }
 
+  /** Returns this invocation in the client protocol's form, which has no leader's fields. */
+  public Invocation withoutLeaderFields() {
+    if (!(trigger instanceof Trigger.AsyncResult result)) {
+      return this;
+    }
+    return new Invocation(
+        id,
+        time,
+        clockUncertainty,
+        result.withLeaderFields(/* newNeedsHandler= */ false, /* newRequest= */ null),
+        calls,
+        pin,
+        failureCount,
+        redriven,
+        redrivenCallCount,
+        asyncCallIds);
+  }
+
   public Invocation toRedriven() {
     return new Invocation(
         id, time, clockUncertainty, trigger, calls, pin, 0, true, calls.size(), asyncCallIds);

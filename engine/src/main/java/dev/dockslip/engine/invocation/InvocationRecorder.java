@@ -62,7 +62,6 @@ public final class InvocationRecorder {
   private final InvocationCounter counter;
   private final InvocationTracer tracer;
   private final CallIdGuard callIdGuard;
-  private final UnboundedWaitWarnings waitWarnings = new UnboundedWaitWarnings();
   private final Queue<Execution> succeededRuns = new ArrayDeque<>();
   private final ByteWriter scratch = new ByteWriter();
 
@@ -267,7 +266,7 @@ public final class InvocationRecorder {
 
   private void recordIntent(Execution run, CallRequest request, @Nullable Duration maxWait) {
     if (maxWait == null) {
-      waitWarnings.warnIfKeyHasTimer(run, request);
+      context.host().getWaitWarnings().warnIfKeyHasTimer(run, request);
     }
     KeyRow row =
         pinInvocation(

@@ -1,12 +1,9 @@
 package dev.dockslip.engine.invocation;
 
 import dev.dockslip.api.CallResult;
-import dev.dockslip.api.ResponseClassifier;
-import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +51,7 @@ public record JournaledCall(
 
   /** Returns whether the call was refused with a status that a missing route causes too. */
   boolean hasFoundNoRoute() {
-    return result != null
-        && !isLegacy
-        && result.refusalStatus() > 0
-        && ResponseClassifier.classifyByStatus(
-                new ServiceResponse(result.refusalStatus(), List.of(), result.body()))
-            == ResponseClassifier.Verdict.REFUSED_IF_REPEATED;
+    return result != null && !isLegacy && result.hasFoundNoRoute();
   }
 
   public boolean isOutcomeUnknown() {

@@ -48,6 +48,12 @@ public sealed interface Trigger {
               reader.readString(),
               reader.readBoolean(),
               tag == AsyncResult.NEEDS_HANDLER_TAG);
+      case AsyncResult.UNROUTED_TAG -> {
+        boolean needsHandler = reader.readBoolean();
+        yield AsyncResult.readFields(
+                reader, reader.readString(), reader.readBoolean(), needsHandler)
+            .withLeaderFields(needsHandler, reader.readBytes());
+      }
       default -> throw new MalformedDataException("unknown trigger tag " + tag);
     };
   }
@@ -157,6 +163,8 @@ public sealed interface Trigger {
    * @param isLate whether the call was synchronous until its {@code maxWait} passed
    * @param needsHandler whether the version that made the call is known to override {@code
    *     onCallResult}
+   * @param unroutedRequest the call's request if it has found no route, so that a redrive can send
+   *     it again
    */
   record AsyncResult(
       String service,
@@ -166,13 +174,17 @@ public sealed interface Trigger {
       int refusalStatus,
       byte[] payload,
       @Nullable TraceContext traceContext,
-      boolean needsHandler)
+      boolean needsHandler,
+      byte @Nullable [] unroutedRequest)
       implements Trigger {
     private static final int FORMAT_3_TAG = 2;
     private static final int TAG = 8;
 
     /** Since format 5. */
     private static final int NEEDS_HANDLER_TAG = 9;
+
+    /** Since format 5. */
+    private static final int UNROUTED_TAG = 10;
 
     static AsyncResult readFields(
         ByteReader reader, String service, boolean isLate, boolean needsHandler) {
@@ -184,7 +196,8 @@ public sealed interface Trigger {
           reader.readVarintAsSignedInt(),
           reader.readBytes(),
           TraceContext.readNullable(reader),
-          needsHandler);
+          needsHandler,
+          /* unroutedRequest= */ null);
     }
 
     @Override
@@ -201,7 +214,22 @@ public sealed interface Trigger {
           result.refusalStatus(),
           result.body(),
           traceContext,
-          needsHandler);
+          needsHandler,
+          unroutedRequest);
+    }
+
+    /** Replaces the fields that only a partition's leader uses. */
+    AsyncResult withLeaderFields(boolean newNeedsHandler, byte @Nullable [] newRequest) {
+      return new AsyncResult(
+          service,
+          isLate,
+          name,
+          callId,
+          refusalStatus,
+          payload,
+          traceContext,
+          newNeedsHandler,
+          newRequest);
     }
 
     @Override
@@ -211,8 +239,12 @@ public sealed interface Trigger {
 
     @Override
     public void writeTo(ByteWriter writer) {
+      if (unroutedRequest == null) {
+        writer.writeByte(needsHandler ? NEEDS_HANDLER_TAG : TAG);
+      } else {
+        writer.writeByte(UNROUTED_TAG).writeBoolean(needsHandler);
+      }
       writer
-          .writeByte(needsHandler ? NEEDS_HANDLER_TAG : TAG)
           .writeString(service)
           .writeBoolean(isLate)
           .writeString(name)
@@ -220,6 +252,9 @@ public sealed interface Trigger {
           .writeVarint(refusalStatus)
           .writeBytes(payload);
       TraceContext.writeNullable(traceContext, writer);
+      if (unroutedRequest != null) {
+        writer.writeBytes(unroutedRequest);
+      }
     }
   }
 }

@@ -1,19 +1,20 @@
 package dev.dockslip.engine.invocation;
 
 import dev.dockslip.engine.timer.TimeIndex;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Warns of calls that can delay their key's timers without bound, once per key type and service.
+ * Warns of calls that can delay their key's timers without bound, once per node, key type and
+ * service. Thread-safe.
  */
-final class UnboundedWaitWarnings {
+public final class UnboundedWaitWarnings {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnboundedWaitWarnings.class);
 
-  private final Set<List<String>> reportedPairs = new HashSet<>();
+  private final Set<List<String>> reportedPairs = ConcurrentHashMap.newKeySet();
 
   /** {@code run} has suspended at {@code request}, which has no {@code maxWait}. */
   void warnIfKeyHasTimer(Execution run, CallRequest request) {

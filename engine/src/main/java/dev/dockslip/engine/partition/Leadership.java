@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
+import dev.dockslip.engine.invocation.UnboundedWaitWarnings;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
@@ -335,6 +336,11 @@ final class Leadership implements LeaderHost {
   @Override
   public EngineMetrics getMetrics() {
     return services.metrics();
+  }
+
+  @Override
+  public UnboundedWaitWarnings getWaitWarnings() {
+    return services.callScheduler().getWaitWarnings();
   }
 
   @Override

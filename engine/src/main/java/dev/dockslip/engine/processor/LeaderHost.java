@@ -3,6 +3,7 @@ package dev.dockslip.engine.processor;
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.history.LogScan;
+import dev.dockslip.engine.invocation.UnboundedWaitWarnings;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
@@ -79,6 +80,10 @@ public interface LeaderHost extends CallOwner {
    * holds the lease. Called on the event loop.
    */
   long findConfirmationAge();
+
+  default UnboundedWaitWarnings getWaitWarnings() {
+    return new UnboundedWaitWarnings();
+  }
 
   /** Hands a committed call to the node's scheduler. */
   void submitCall(PendingCall call);

@@ -213,8 +213,7 @@ public final class PartitionProcessor {
             clients,
             subscriptions,
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
-            new KeyCommands(
-                keys, runQueue, recorder, calls.results(), deadLetters, idempotencyKeys),
+            new KeyCommands(keys, runQueue, recorder, calls, deadLetters, idempotencyKeys),
             calls,
             new Purges(context, inboxPurge, keyTypePurge, deadLetters, streams, erasures),
             new KeyScans(context, keys),

@@ -29,6 +29,7 @@ public final class LogTrust {
     }
     NodeMetadata metadata = new NodeMetadata(logStore);
     metadata.claimStore(placement.clusterId(), nodeId);
+    metadata.markFoundedAfterFormat4();
     metadata.putPlacement(placement);
     placement.listGroups(nodeId).forEach(group -> metadata.setRecovering(group.id(), false));
     logStore.markIntact();

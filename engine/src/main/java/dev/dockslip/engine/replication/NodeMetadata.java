@@ -38,7 +38,6 @@ final class NodeMetadata {
     String expected = "node " + nodeId + " of cluster " + clusterId;
     ByteReader stored = read(IDENTITY);
     if (stored == null) {
-      putFlag(CREATED_AFTER_FORMAT_4, true);
       write(IDENTITY, writer -> writer.writeString(expected));
       return;
     }
@@ -48,7 +47,15 @@ final class NodeMetadata {
     }
   }
 
-  /** Returns whether a release that ends at data format 4 has created the store. */
+  /** Records that this release founds or restores the cluster, so no earlier one is a member. */
+  void markFoundedAfterFormat4() {
+    putFlag(CREATED_AFTER_FORMAT_4, true);
+  }
+
+  /**
+   * Returns whether a release that ends at data format 4 may have founded the cluster. A node that
+   * has joined with an empty store cannot tell.
+   */
   boolean isStoreFromFormat4() {
     return !getFlag(CREATED_AFTER_FORMAT_4);
   }

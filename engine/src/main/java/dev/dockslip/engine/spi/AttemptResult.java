@@ -26,7 +26,15 @@ public sealed interface AttemptResult {
    *
    * @param refusalStatus as in {@link CallResult}
    */
-  record Definite(int refusalStatus, byte[] body) implements CallOutcome {}
+  record Definite(int refusalStatus, byte[] body) implements CallOutcome {
+    /** Returns whether this is a refusal with a status that a missing route causes too. */
+    public boolean hasFoundNoRoute() {
+      return refusalStatus > 0
+          && ResponseClassifier.classifyByStatus(
+                  new ServiceResponse(refusalStatus, List.of(), body))
+              == ResponseClassifier.Verdict.REFUSED_IF_REPEATED;
+    }
+  }
 
   /**
    * The call may or may not take effect.

@@ -7,6 +7,8 @@ import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
 import dev.dockslip.api.Service;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.history.StoredRecord;
+import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.invocation.VersionPin;
@@ -23,9 +25,11 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.storage.state.InMemoryStateStore;
 import dev.dockslip.storage.state.RowCache;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The optional trailing fields of the rows of calls and invocations. */
@@ -114,9 +118,45 @@ class CallRowFormatTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "N2", message = "mode of a call whose wait has timed out")
+  void callWhoseWaitHasTimedOutInFormat3IsLate() {
+    // Format 3 sets the flag of callAsync at the timeout, and clears the end of the wait.
+    ByteWriter writer = new KeyId("item", "key").writeTo(new ByteWriter());
+    writer.writeString("id").writeString("hold").writeString("payments").writeBytes(new byte[1]);
+    TraceContext.writeNullable(null, writer.writeBoolean(true).writeVarint(900));
+    writer.writeVarint(100).writeVarint(0).writeVarint(0).writeVarint(0).writeString("");
+    new CallOrigin("v1", Duration.ofSeconds(1), Duration.ofSeconds(2)).writeTo(writer);
+
+    assertThat(StoredCall.readFrom(new ByteReader(writer.toByteArray())).mode())
+        .as("mode of a call whose wait has timed out")
+        .isEqualTo(StoredCall.Mode.LATE);
+  }
+
+  @Test
+  void recordForAReplayHasOnlyTheTriggerOfTheClientProtocol() {
+    List<byte[]> records =
+        Stream.of(
+                new Trigger.AsyncResult(
+                    "texts", false, "text", "id", 404, new byte[1], null, false, null),
+                new Trigger.AsyncResult(
+                    "texts", false, "text", "id", 404, new byte[1], null, true, null),
+                new Trigger.AsyncResult(
+                    "texts", false, "text", "id", 404, new byte[1], null, true, new byte[2]))
+            .map(Invocation::createUnstarted)
+            .map(
+                invocation ->
+                    new StoredRecord(
+                            0, invocation, "", new byte[0], List.of(), List.of(), new Effects())
+                        .encode())
+            .toList();
+
+    assertThat(records).allSatisfy(bytes -> assertThat(bytes).isEqualTo(records.getFirst()));
+  }
+
+  @Test
   void pinOfAResultIsAppendedToTheRowOfFormat2() {
     Trigger trigger =
-        new Trigger.AsyncResult("payments", false, "hold", "id", 0, new byte[1], null, false);
+        new Trigger.AsyncResult("payments", false, "hold", "id", 0, new byte[1], null, false, null);
     ByteWriter writer = new ByteWriter().writeVarint(0).writeVarint(0).writeVarint(0);
     trigger.writeTo(writer);
     byte[] oldRow = writer.writeVarint(0).writeVarint(0).writeBoolean(false).toByteArray();

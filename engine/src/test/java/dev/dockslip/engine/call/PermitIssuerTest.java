@@ -45,7 +45,11 @@ class PermitIssuerTest {
     "9, 5000, 1, 30, 70",
     "3, 800, 10, 30, 70",
     "60, 800, 10, 30, 70",
-    "5, 3, 1, 30, 80"
+    "5, 3, 1, 30, 80",
+    "1, 5000, 80, 0, 75",
+    "9, 800, 150, 0, 65",
+    "3, 2, 150, 0, 55",
+    "3, 800, 80, 30, 55"
   })
   void backlogUsesMostOfTheLimit(
       int nodeCount, int rate, int delayMillis, int maxStallMillis, int minPercent) {
@@ -81,7 +85,7 @@ class PermitIssuerTest {
   /** Runs and stalls by turns, each for up to {@link #maxStallNanos}. Node 1 is the issuer. */
   private final class Node implements PermitNetwork {
     private final int id = nodes.size() + 1;
-    private final PermitIssuer issuer = new PermitIssuer("service", this);
+    private final PermitIssuer issuer = new PermitIssuer("service", 0, this, 0);
     private final PermitHolder holder;
     private final boolean hasBacklog;
     private long stallStartNanos;
@@ -110,6 +114,11 @@ class PermitIssuerTest {
     }
 
     @Override
+    public boolean supportsLoans() {
+      return true;
+    }
+
+    @Override
     public void sendMessage(int nodeId, PermitMessage message) {
       Node receiver = nodes.get(nodeId - 1);
       receiver.scheduleTask(delayNanos, () -> receiver.handleMessage(id, message));
@@ -130,6 +139,9 @@ class PermitIssuerTest {
     private void handleMessage(int senderId, PermitMessage message) {
       switch (message) {
         case PermitMessage.Demand demand -> issuer.handleDemand(senderId, demand, nowNanos);
+        case PermitMessage.ExtendedDemand extended ->
+            issuer.handleExtendedDemand(senderId, extended, nowNanos);
+        case PermitMessage.LoanRequest _, PermitMessage.Loan _ -> throw new AssertionError(message);
         case PermitMessage.Grant grant -> {
           holder.acceptGrant(senderId, grant, nowNanos);
           startAttempts();

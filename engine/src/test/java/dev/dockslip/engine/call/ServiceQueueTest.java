@@ -47,7 +47,7 @@ class ServiceQueueTest {
   private final BackgroundBudget backgroundBudget =
       new BackgroundBudget(/* workerThreadCount= */ 2, () -> 2, /* nowNanos= */ 0);
   private final Host host = new Host();
-  private final PermitIssuer issuer = new PermitIssuer("service", host);
+  private final PermitIssuer issuer = new PermitIssuer("service", 0, host, 0);
   private final ResponseBudget.Pool responsePool = new ResponseBudget.Pool(64 << 20);
   private Application.ServiceBinding service;
   private ServiceQueue queue = createQueue(POLICY);
@@ -531,6 +531,8 @@ class ServiceQueueTest {
     @Override
     public void sendMessage(int nodeId, PermitMessage message) {
       switch (message) {
+        case PermitMessage.ExtendedDemand _, PermitMessage.LoanRequest _, PermitMessage.Loan _ ->
+            throw new AssertionError(message);
         case PermitMessage.Demand demand ->
             deliverMessage(() -> issuer.handleDemand(nodeId, demand, getNanoTime()));
         case PermitMessage.Grant grant -> deliverMessage(() -> queue.acceptGrant(nodeId, grant));

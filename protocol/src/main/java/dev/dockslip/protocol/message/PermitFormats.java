@@ -1,5 +1,7 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import java.util.List;
 
 /** The encoding of {@link PermitMessage}s. */
@@ -9,19 +11,37 @@ final class PermitFormats {
           new MessageFormat<>(
               96,
               PermitMessage.Demand.class,
-              (demand, writer) ->
+              PermitFormats::writeDemand,
+              PermitFormats::readDemand),
+          new MessageFormat<>(
+              97,
+              PermitMessage.ExtendedDemand.class,
+              (extended, writer) ->
+                  writeDemand(extended.demand(), writer.writeVarint(extended.validityNanos())),
+              reader -> {
+                long validityNanos = reader.readVarint();
+                return new PermitMessage.ExtendedDemand(readDemand(reader), validityNanos);
+              }),
+          new MessageFormat<>(
+              98,
+              PermitMessage.LoanRequest.class,
+              (request, writer) ->
+                  writer.writeString(request.service()).writeLong(request.timestamp()),
+              reader -> new PermitMessage.LoanRequest(reader.readString(), reader.readLong())),
+          new MessageFormat<>(
+              225,
+              PermitMessage.Loan.class,
+              (loan, writer) ->
                   writer
-                      .writeString(demand.service())
-                      .writeLong(Double.doubleToLongBits(demand.ratePerSecond()))
-                      .writeBoolean(demand.isBacklog())
-                      .writeVarint(demand.permitCount())
-                      .writeLong(demand.timestamp()),
+                      .writeString(loan.service())
+                      .writeList(loan.shares(), (share, target) -> target.writeVarint(share))
+                      .writeBoolean(loan.isSettled())
+                      .writeLong(loan.timestamp()),
               reader ->
-                  new PermitMessage.Demand(
+                  new PermitMessage.Loan(
                       reader.readString(),
-                      Double.longBitsToDouble(reader.readLong()),
+                      reader.readList(ByteReader::readVarintAsInt),
                       reader.readBoolean(),
-                      reader.readVarintAsInt(),
                       reader.readLong())),
           new MessageFormat<>(
               224,
@@ -40,4 +60,22 @@ final class PermitFormats {
                       reader.readLong())));
 
   private PermitFormats() {}
+
+  private static void writeDemand(PermitMessage.Demand demand, ByteWriter writer) {
+    writer
+        .writeString(demand.service())
+        .writeLong(Double.doubleToLongBits(demand.ratePerSecond()))
+        .writeBoolean(demand.isBacklog())
+        .writeVarint(demand.permitCount())
+        .writeLong(demand.timestamp());
+  }
+
+  private static PermitMessage.Demand readDemand(ByteReader reader) {
+    return new PermitMessage.Demand(
+        reader.readString(),
+        Double.longBitsToDouble(reader.readLong()),
+        reader.readBoolean(),
+        reader.readVarintAsInt(),
+        reader.readLong());
+  }
 }

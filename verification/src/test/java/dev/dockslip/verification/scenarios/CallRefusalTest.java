@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.CallRefusedException;
+import dev.dockslip.api.CallResult;
+import dev.dockslip.api.Codec;
+import dev.dockslip.api.Context;
+import dev.dockslip.api.KeyType;
+import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ResponseClassifier;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.scenarios.RecordingServices.Attempt;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -168,7 +173,6 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "requests that the restored route received")
   void asynchronousCallThatAMissingRouteHasRefusedReachesTheRestoredRoute() {
     textPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
     eventHandler = (context, event) -> context.callAsync("text", TEXTS, event);
@@ -188,6 +192,106 @@ class CallRefusalTest extends SimulatedScenario {
     assertThat(services.getAttempts().size() - refusedCount)
         .as("requests that the restored route received")
         .isOne();
+    assertThat(services.getCallIds()).hasSize(1);
+    assertThat(services.getAttempts()).extracting(Attempt::request).containsOnly("notice");
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(10))).isEmpty();
+  }
+
+  @Test
+  void repeatedAsynchronousCallSurvivesARestartAndReturnsItsResultOnce() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    KeyType<String> shipments = new KeyType<>("shipment", Codec.utf8());
+    application.addKeyType(
+        shipments,
+        new KeyedHandler<>() {
+          @Override
+          public void onEvent(Context context, String event) {
+            context.callAsync("hold", PAYMENTS, event);
+          }
+
+          @Override
+          public void onCallResult(Context context, CallResult result) {
+            context.emit(LOG, result.decodeResponse(PAYMENTS));
+          }
+        });
+    eventHandler = (context, event) -> context.send(shipments, "key", event);
+    services.responder = _ -> createResponse(405, "no route");
+    startCluster();
+    processEvent("key", "hold");
+
+    redriveNextDeadLetter();
+    redriveNextDeadLetter();
+    restartAllNodes(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(200, "held");
+
+    assertEmits("key", "held");
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"404, 2, true", "308, 2, true", "405, 20, false"})
+  void routeThatIsMissingForAllCallsRefusesNone(int status, int keyCount, boolean hasSucceeded) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder = _ -> createResponse(200, "charged");
+    startCluster();
+    if (hasSucceeded) {
+      processEvent("earlier", "charge");
+    }
+    services.responder = _ -> createResponse(status, "refused");
+    List<String> keys = submitCharges(keyCount);
+    runFor(Duration.ofMinutes(3));
+
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmitsOfEach(keys, "charged");
+  }
+
+  @Test
+  void missingRouteRefusesNoCallWhileAnotherRouteSucceeds() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    var chargeHandler = eventHandler;
+    eventHandler =
+        (context, event) -> {
+          if (event.equals("read")) {
+            context.call("read", PAYMENTS, event);
+          } else {
+            chargeHandler.accept(context, event);
+          }
+        };
+    services.responder = _ -> createResponse(200, "charged");
+    startCluster();
+    processEvent("earlier", "charge");
+    services.responder =
+        attempt -> createResponse(attempt.request().equals("read") ? 200 : 404, "refused");
+    List<String> keys = submitCharges(2);
+    for (int round = 0; round < 12; round++) {
+      processEvent("reader", "read");
+      runFor(Duration.ofSeconds(10));
+    }
+
+    services.responder = _ -> createResponse(200, "charged");
+
+    assertEmitsOfEach(keys, "charged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void missingResourcesAreRefusedOnceTheirRouteSucceeds(int silenceSeconds) {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt -> createResponse(attempt.request().equals("valid") ? 200 : 404, "refused");
+    startCluster();
+    processEvent("other", "valid");
+    List<String> keys = submitCharges(20);
+    runFor(Duration.ofSeconds(silenceSeconds));
+
+    for (int round = 0; round < (silenceSeconds == 0 ? 4 : 1); round++) {
+      processEvent("other", "valid");
+      runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(keys)
+        .allSatisfy(key -> assertThat(consumer.getEmits(key)).containsExactly("refused"));
   }
 
   @ParameterizedTest
@@ -381,6 +485,21 @@ class CallRefusalTest extends SimulatedScenario {
     restartAllNodes(Duration.ofSeconds(1));
 
     assertEmits("key", "unknown");
+  }
+
+  private List<String> submitCharges(int keyCount) {
+    List<String> keys = createNames("key", keyCount);
+    for (String key : keys) {
+      var _ = submitEvent(key, "charge");
+    }
+    return keys;
+  }
+
+  private void redriveNextDeadLetter() {
+    runFor(Duration.ofSeconds(90));
+    var letter = awaitResult(client.getAdmin().listDeadLetters(1)).getFirst();
+    awaitResult(
+        client.getAdmin().redriveDeadLetter(letter.keyType(), "key", letter.invocationId()));
   }
 
   private void shutDownAllNodes() {

@@ -292,6 +292,30 @@ class CallTest extends SimulatedScenario {
 
   /** No node can prove that the first attempt came later than the lower bound of the time. */
   @Test
+  void laterCallOfAnInvocationHasItsOwnWindow() {
+    eventHandler =
+        (context, _) -> {
+          context.call("hold", PAYMENTS, "hold");
+          context.call("capture", PAYMENTS, "capture");
+        };
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+    startClusterWithShortWindow();
+    var _ = submitEvent("key", "event");
+    runFor(SHORT_WINDOW.dividedBy(4));
+    Instant holdTime = getTrueTime();
+
+    services.responder =
+        attempt ->
+            attempt.request().equals("hold")
+                ? RecordingServices.answerWithIndex(attempt)
+                : RecordingServices.UNAVAILABLE;
+
+    assertThat(waitUntilPaused("key").error()).contains("'capture'", "reached its deadline");
+    assertThat(Duration.between(holdTime, getTrueTime()))
+        .isGreaterThanOrEqualTo(SHORT_WINDOW.multipliedBy(9).dividedBy(10));
+  }
+
+  @Test
   void windowStartsAtTheLowerBoundOfDisagreeingClocks() {
     Duration lag = Duration.ofSeconds(4);
     services.responder = _ -> RecordingServices.UNAVAILABLE;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.RestRequest;
 import dev.dockslip.api.Service;
+import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
 import java.time.Duration;
@@ -34,6 +35,20 @@ class MixedReleaseCallTest extends SimulatedScenario {
     SimulatedNode upgradedNode = findFollowers().getFirst();
     upgradeNode(upgradedNode);
     transferLeadership(upgradedNode);
+
+    assertThat(startCall("key")).contains(FORMAT_4_TEXT);
+  }
+
+  @Test
+  void nodeThatJoinsWithAnEmptyDiskJournalsTheParameterAsFormat4ReplaysIt() {
+    startClusterAtFormat(4);
+    SimulatedNode emptyNode = findFollowers().getFirst();
+    emptyNode.kill();
+    emptyNode.replaceStorage(NodeStorage.createEmpty(simulator));
+    emptyNode.setMaxFormatVersion(5);
+    emptyNode.start();
+    runFor(Duration.ofSeconds(10));
+    transferLeadership(emptyNode);
 
     assertThat(startCall("key")).contains(FORMAT_4_TEXT);
   }

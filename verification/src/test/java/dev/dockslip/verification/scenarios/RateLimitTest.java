@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.protocol.Placement;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.scenarios.RecordingServices.Attempt;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +57,6 @@ class RateLimitTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "J34", message = "attempts of the distant node")
   void nodeThatIsDistantFromTheIssuerSendsCalls() {
     startLimitedCluster();
     processEvents(createNames("near", 2 * ratePerSecond), "near");
@@ -78,6 +77,67 @@ class RateLimitTest extends SimulatedScenario {
     assertThat(services.getAttempts().stream().filter(each -> each.request().equals("distant")))
         .as("attempts of the distant node")
         .hasSize(1);
+  }
+
+  @Test
+  void limitHoldsWhileTheRoundTripAndTheIssuerChange() {
+    startLimitedCluster();
+    processEvents(createNames("key", 8_000), "live");
+    Placement.Partition partition = cluster.getPlacement().findPartition(TEXTS.name());
+
+    for (int round = 0; round < 5; round++) {
+      for (SimulatedNode node : cluster.getNodes()) {
+        cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(round % 2 * 40));
+      }
+      assertThat(runAndListAttempts(6).size()).isGreaterThan(ratePerSecond * 6 / 2);
+      findIssuer()
+          .transferLeadership(
+              partition.id(), cluster.getNodes().get(partition.replicas().get(round % 3) - 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 200})
+  void callsContinueWhileTheIssuingPartitionHasNoMajority(int rate) {
+    ratePerSecond = rate;
+    startLimitedCluster();
+    processEvents(createNames("key", 40 * rate), "live");
+    waitUntilFormatVersion5();
+    Placement.Partition partition = cluster.getPlacement().findPartition(TEXTS.name());
+    List<SimulatedNode> lostNodes =
+        partition.replicas().stream().limit(2).map(id -> cluster.getNodes().get(id - 1)).toList();
+
+    lostNodes.forEach(SimulatedNode::losePower);
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findLeader(partition.id())).isEmpty();
+    assertThat(runAndListAttempts(5).size()).isGreaterThan(rate * 5 / 3);
+    lostNodes.forEach(SimulatedNode::start);
+    waitUntilReady();
+    runFor(Duration.ofSeconds(3));
+    assertMostOfTheLimitIsUsed(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 200})
+  void bothSidesOfANetworkPartitionShareTheLimit(int rate) {
+    ratePerSecond = rate;
+    startLimitedCluster();
+    processEvents(createNames("key", 60 * rate), "live");
+    waitUntilFormatVersion5();
+    List<SimulatedNode> minority =
+        cluster.getPlacement().findPartition(TEXTS.name()).replicas().stream()
+            .limit(2)
+            .map(id -> cluster.getNodes().get(id - 1))
+            .toList();
+
+    for (int round = 0; round < 2; round++) {
+      updateLinksOf(minority, cluster.getNetwork()::blockLink);
+      runFor(Duration.ofSeconds(10));
+      assertThat(runAndListAttempts(3).size()).isGreaterThan(rate * 3 * 70 / 100);
+      updateLinksOf(minority, cluster.getNetwork()::unblockLink);
+      runFor(Duration.ofSeconds(3));
+    }
   }
 
   @Test
@@ -179,17 +239,40 @@ class RateLimitTest extends SimulatedScenario {
         .hasSizeBetween(attempts.size() * 70 / 100, attempts.size() * 80 / 100);
   }
 
+  /** Applies {@code update} to each link between {@code side} and the other nodes. */
+  private void updateLinksOf(List<SimulatedNode> side, BiConsumer<String, String> update) {
+    for (SimulatedNode inside : side) {
+      for (SimulatedNode outside : cluster.getNodes()) {
+        if (!side.contains(outside)) {
+          update.accept(inside.getHost(), outside.getHost());
+          update.accept(outside.getHost(), inside.getHost());
+        }
+      }
+    }
+  }
+
+  private void waitUntilFormatVersion5() {
+    waitUntil(
+        "all nodes use format 5",
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(node -> node.findPlacement().orElseThrow().formatVersion() >= 5));
+  }
+
   private void startLimitedCluster() {
     textPolicy = ServicePolicy.DEFAULT.withMaxRatePerSecond(ratePerSecond);
     startCluster();
   }
 
-  /** Runs for {@code seconds}, and returns the attempts of that time. */
-  private List<Attempt> assertMostOfTheLimitIsUsed(int seconds) {
+  private List<Attempt> runAndListAttempts(int seconds) {
     int firstIndex = services.getAttempts().size();
     runFor(Duration.ofSeconds(seconds));
-    List<Attempt> attempts =
-        List.copyOf(services.getAttempts().subList(firstIndex, services.getAttempts().size()));
+    return List.copyOf(services.getAttempts().subList(firstIndex, services.getAttempts().size()));
+  }
+
+  /** Runs for {@code seconds}, and returns the attempts of that time. */
+  private List<Attempt> assertMostOfTheLimitIsUsed(int seconds) {
+    List<Attempt> attempts = runAndListAttempts(seconds);
     assertThat(attempts.size()).isGreaterThanOrEqualTo(ratePerSecond * seconds * 85 / 100);
     return attempts;
   }

@@ -10,6 +10,7 @@ import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Deployment;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.net.URI;
 import java.time.Duration;
@@ -130,6 +131,20 @@ class ResultVersionTest extends SimulatedScenario {
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
 
     assertThat(waitUntilPaused("key").error()).contains("v2 made it", "v3 ran now");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "DEPLOY2-F3", message = "error of the key")
+  void resultOfARetiredVersionPausesIfTheCurrentOneOnlyCountsIt() {
+    startHoldOfSecondVersion(/* hasServiceBefore= */ true);
+    retireSecondVersionWithResultInInbox();
+    addVersion("v3", ResultVersionTest::updateFirst, ResultVersionTest::updateFirst);
+    deployVersion("v3");
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(readKey("key").error()).as("error of the key").contains("v2 made it");
   }
 
   @ParameterizedTest

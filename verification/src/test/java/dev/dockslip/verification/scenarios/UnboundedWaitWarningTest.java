@@ -8,14 +8,13 @@ import dev.dockslip.api.Context;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class UnboundedWaitWarningTest extends SimulatedScenario {
   @ParameterizedTest
-  @CsvSource({"true, false, 1", "true, true, 0", "false, false, 0"})
-  void callWithoutMaxWaitOnAKeyWithATimerIsReportedOnce(
+  @CsvSource({"true, false, 3", "true, true, 0", "false, false, 0"})
+  void callWithoutMaxWaitOnAKeyWithATimerIsReportedOncePerNode(
       boolean hasTimer, boolean hasMaxWait, int expectedCount) {
     eventHandler =
         (context, event) -> {
@@ -24,13 +23,14 @@ class UnboundedWaitWarningTest extends SimulatedScenario {
           }
           placeHold(context, event, hasMaxWait);
         };
+    partitionCount = 12;
     startCluster();
     PrintStream standardError = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();
 
     System.setErr(new PrintStream(log, true, UTF_8));
     try {
-      processEvents(List.of("first", "second"), "hold");
+      processEvents(createNames("key", 100), "hold");
     } finally {
       System.setErr(standardError);
     }

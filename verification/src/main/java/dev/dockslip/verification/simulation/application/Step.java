@@ -8,6 +8,11 @@ package dev.dockslip.verification.simulation.application;
  * @param amount a size in bytes, a delay in milliseconds, a scan limit or a number of failures
  */
 public record Step(Kind kind, String scope, String name, int amount) {
+  /** Returns whether the step makes a call whose refusal fails the invocation. */
+  public boolean failsAtRefusal() {
+    return (kind == Kind.CALL || kind == Kind.DIVERGENT_CALL) && amount == 0;
+  }
+
   /** What a step does. */
   public enum Kind {
     SET_VALUE,

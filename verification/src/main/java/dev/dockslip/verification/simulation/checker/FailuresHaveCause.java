@@ -73,19 +73,30 @@ final class FailuresHaveCause implements Checker {
                         && earlier.timeNanos() < pause.timeNanos()
                         && earlier.error().contains("refused call; the key does not continue"))
         || (run.getHistory().callAttempts.stream()
-                .anyMatch(
-                    attempt -> attempt.isRefused() && isCallOfPausedCommand(run, attempt, pause))
+                .anyMatch(attempt -> hasFailedInvocation(run, attempt, pause))
             && mayHaveBeenRetried(run.getHistory(), pause));
   }
 
-  /** The call that diverges need not be the refused one, but the same script has made both. */
-  private static boolean isCallOfPausedCommand(
+  /**
+   * Returns whether the refusal of {@code attempt} has failed the paused invocation before {@code
+   * pause}. The call that diverges afterwards can be any of its script, and may have had no
+   * attempt.
+   */
+  private static boolean hasFailedInvocation(
       CompletedRun run, History.CallAttempt attempt, History.Pause pause) {
-    return run.getHistory().callAttempts.stream()
-        .anyMatch(
-            named ->
-                pause.error().contains(named.callId())
-                    && named.getCommandId().equals(attempt.getCommandId()));
+    if (!attempt.isRefused()
+        || attempt.timeNanos() >= pause.timeNanos()
+        || run.getHistory().handlerStarts.stream()
+            .noneMatch(
+                start ->
+                    start.key().equals(pause.key())
+                        && start.invocationId() == pause.invocationId()
+                        && start.command().id().equals(attempt.getCommandId()))) {
+      return false;
+    }
+    int stepIndex =
+        Integer.parseInt(attempt.getStepId().substring(attempt.getCommandId().length() + 1));
+    return run.getScript(attempt.getCommandId()).steps().get(stepIndex).failsAtRefusal();
   }
 
   /**

@@ -37,6 +37,7 @@ final class CheckerExemptionTest {
                   new ScriptGenerator(
                       new SplittableRandom(seed), List.of(KEY), /* hasLargeSteps= */ false))
           .filter(generator -> findCommand(generator, Step.Kind.SET_UNIQUE_TIMER).isPresent())
+          .filter(generator -> findCommand(generator, Step.Kind.CALL).isPresent())
           .findFirst()
           .orElseThrow();
 
@@ -65,27 +66,62 @@ final class CheckerExemptionTest {
   @CsvSource({"9, 1", "11, 0"})
   void onlyARetryThatOverlapsTheInvocationExplainsItsChangeOfVersion(
       int retryEndSeconds, int violationCount) {
-    history.callAttempts.add(
-        IntStream.range(0, 10_000)
-            .mapToObj(
-                index -> new History.CallAttempt("payments", "call-id", "p:" + index + "/0 ", 0))
-            .filter(History.CallAttempt::isRefused)
-            .findFirst()
-            .orElseThrow());
+    addDivergence(addRefusedAttempt(/* isTerminal= */ true, 10), "call-id", retryEndSeconds);
+
+    assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 10, true, unsent-id, 0",
+    "false, 10, true, call-id, 1",
+    "true, 13, true, call-id, 1",
+    "true, 10, false, call-id, 1"
+  })
+  void onlyAnEarlierTerminalRefusalOfTheInvocationExplainsItsChangeOfVersion(
+      boolean isTerminal,
+      int attemptSeconds,
+      boolean isOwnCall,
+      String divergentCallId,
+      int violationCount) {
+    Command caller = addRefusedAttempt(isTerminal, attemptSeconds);
+    Command paused = isOwnCall ? caller : findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow();
+    addDivergence(paused, divergentCallId, /* retryEndSeconds= */ 11);
+
+    assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
+  }
+
+  /** Returns the command whose script has made the attempt. */
+  private Command addRefusedAttempt(boolean isTerminal, int seconds) {
+    for (int index = 0; index < 100_000; index++) {
+      Command command = new Command("producer:" + index, 0);
+      var script = scripts.getScript(command.id());
+      var attempt =
+          new History.CallAttempt(
+              "payments", "call-id", command.getStepId(0) + " ", SECONDS.toNanos(seconds));
+      if (attempt.isRefused()
+          && script.steps().size() == 1
+          && script.hasStep(Step.Kind.CALL)
+          && script.steps().getFirst().failsAtRefusal() == isTerminal) {
+        history.callAttempts.add(attempt);
+        return command;
+      }
+    }
+    throw new AssertionError("no script has a refused call with isTerminal " + isTerminal);
+  }
+
+  /** The invocation starts at second 10, and pauses at second 12. */
+  private void addDivergence(Command command, String callId, int retryEndSeconds) {
     var retry = new History.OperatorCommand(KEY, "RETRY", 0, 0);
     history.operatorCommands.add(retry);
     history.commandEndNanos.put(retry, SECONDS.toNanos(retryEndSeconds));
-    long invocationId =
-        commitEvent(
-            findCommand(scripts, Step.Kind.READ_VALUE).orElseThrow(), 10, InvocationReport.ABSENT);
+    long invocationId = commitEvent(command, 10, InvocationReport.ABSENT);
     history.pauses.add(
         new History.Pause(
             KEY,
             invocationId,
-            "call-id: v1 made the call and version v2 differs",
+            callId + ": v1 made the call and version v2 differs",
             SECONDS.toNanos(12)));
-
-    assertThat(findViolations(new FailuresHaveCause())).hasSize(violationCount);
   }
 
   private static Optional<Command> findCommand(ScriptGenerator scripts, Step.Kind onlyStep) {

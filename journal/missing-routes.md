@@ -1,0 +1,28 @@
+# A missing route or a missing resource
+
+## Problem
+
+`57d229ee` retried 404, 405, 307 and 308 for 21 hours, so a request for a deleted resource blocked its key. `103c1311` refused them after five minutes, so a longer bad deployment of the service
+[refused every call](bugs/AUDIT-CALLS-F4-missing-route.md). One call's answers are the same in both cases. The options were compared by reasoning.
+
+| option | verdict |
+| --- | --- |
+| Retry until the window ends, or pause the key | Breaks the promised refusal for every missing resource, and stops the key's timers |
+| Refuse only after another call has succeeded | The same for a service with little traffic |
+| After a caught refusal, add a dead letter that sends the call again | The handler may have placed another hold, so `redrive-all` would duplicate holds |
+| A flag on the exception | Every existing `catch` ignores it |
+| **Refuse, unless the other calls show an outage** | Chosen. A lone call keeps the promised time |
+| **Keep the request with an asynchronous refusal, for the redrive** | Chosen, for the refusals that remain |
+
+## The evidence
+
+The route is unknown for a service function, and a REST path contains ids. So the call's name stands for the route, and the whole service is a second one, for computed names.
+
+- Only a success shows that a route exists. A gateway can send any other status without one.
+- A route that has succeeded before needs two calls with the same status. Different statuses suggest that the answer depends on the request.
+- A restarted node has no earlier success. There, 16 calls are enough. That number is a judgement: a few missing resources in a row are plausible, and an outage under load has hundreds.
+- The last success must be half of the repetition time ago. "Since the call's first attempt" fails in a rolling deployment, whose old instances still succeed for a while.
+
+The evidence is per node and in memory. Sharing it would add messages for the benefit of services with less than two calls per node in five minutes, whose uncaught refusals a redrive repairs.
+
+A wrong verdict of "outage" delays a refusal until the next success, or pauses the key at the call's deadline. Both are visible in `key list-open-calls`, and lose nothing.
