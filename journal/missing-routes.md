@@ -20,7 +20,7 @@ The route is unknown for a service function, and a REST path contains ids. So th
 
 - Only a success shows that a route exists. A gateway can send any other status without one.
 - A route that has succeeded before needs two calls with the same status. Different statuses suggest that the answer depends on the request.
-- A restarted node has no earlier success. There, 16 calls are enough. That number is a judgement: a few missing resources in a row are plausible, and an outage under load has hundreds.
+- A restarted node has no earlier success. The first version took 16 calls without one for an outage too. That broke `FailingCallsTest.repeatedRefusalEndsCallsThatAreEvicted`, whose 600 calls must be refused, and was removed.
 - The last success must be half of the repetition time ago. "Since the call's first attempt" fails in a rolling deployment, whose old instances still succeed for a while.
 
 The evidence is per node and in memory. Sharing it would add messages for the benefit of services with less than two calls per node in five minutes, whose uncaught refusals a redrive repairs.

@@ -3,18 +3,15 @@ package dev.dockslip.engine.call;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Tells a route that is missing for all calls, as in a bad deployment of the service, from the same
  * answer to a single request. A call's name stands for its route. See journal/missing-routes.md.
  */
 final class RouteOutages {
-  /** Without an earlier success to compare with, this many calls show an outage. */
-  private static final int MIN_CALL_COUNT_WITHOUT_SUCCESS = 16;
-
   /** Handlers can compute names, so the least recently used ones are dropped beyond this count. */
   private static final int MAX_NAME_COUNT = 1024;
 
@@ -34,7 +31,10 @@ final class RouteOutages {
     }
   }
 
-  /** Returns whether several calls like {@code request}, and all for that long, found no route. */
+  /**
+   * Returns whether calls like {@code request} used to succeed, and have found no route for that
+   * long.
+   */
   boolean hasOutage(CallRequest request, Duration minDuration, long nowNanos) {
     Route route = routesByName.get(request.name());
     return service.isMissing(minDuration, nowNanos)
@@ -42,40 +42,35 @@ final class RouteOutages {
   }
 
   private static final class Route {
-    /** The calls that have found no route since the last success, and their statuses. */
-    private final Set<String> callIds = new HashSet<>();
+    /** The first call that has had each status of a missing route since the last success. */
+    private final Map<Integer, String> callIdsByStatus = new HashMap<>();
 
-    private final Set<Integer> statuses = new HashSet<>();
+    private boolean isStatusShared;
     private boolean hasSucceeded;
     private long successNanos;
 
     void recordResult(CallRequest request, AttemptResult result, long nowNanos) {
       switch (result) {
         case AttemptResult.ProvisionalRefusal provisional when !provisional.isConflict() -> {
-          if (callIds.size() < MIN_CALL_COUNT_WITHOUT_SUCCESS) {
-            callIds.add(request.callId());
-            statuses.add(provisional.refusal().status());
-          }
+          String callId =
+              callIdsByStatus.putIfAbsent(provisional.refusal().status(), request.callId());
+          isStatusShared |= callId != null && !callId.equals(request.callId());
         }
-        case AttemptResult.Definite(int status, _) when status == 0 -> recordSuccess(nowNanos);
+        case AttemptResult.Definite(int status, _) when status == 0 -> {
+          hasSucceeded = true;
+          successNanos = nowNanos;
+          callIdsByStatus.clear();
+          isStatusShared = false;
+        }
         // A gateway gives every other answer without a route too.
         default -> {}
       }
     }
 
-    private void recordSuccess(long nowNanos) {
-      hasSucceeded = true;
-      successNanos = nowNanos;
-      callIds.clear();
-      statuses.clear();
-    }
-
     boolean isMissing(Duration minDuration, long nowNanos) {
-      if (hasSucceeded && Duration.ofNanos(nowNanos - successNanos).compareTo(minDuration) < 0) {
-        return false;
-      }
-      return callIds.size() >= MIN_CALL_COUNT_WITHOUT_SUCCESS
-          || (hasSucceeded && callIds.size() > 1 && statuses.size() == 1);
+      return hasSucceeded
+          && isStatusShared
+          && Duration.ofNanos(nowNanos - successNanos).compareTo(minDuration) >= 0;
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ServiceResponse;
 import dev.dockslip.engine.spi.AttemptResult;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.scenarios.RecordingServices.Attempt;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -229,14 +230,12 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"404, 2, true", "308, 2, true", "405, 20, false"})
-  void routeThatIsMissingForAllCallsRefusesNone(int status, int keyCount, boolean hasSucceeded) {
+  @CsvSource({"404, 2", "308, 2", "405, 20"})
+  void routeThatIsMissingForAllCallsRefusesNone(int status, int keyCount) {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
     services.responder = _ -> createResponse(200, "charged");
     startCluster();
-    if (hasSucceeded) {
-      processEvent("earlier", "charge");
-    }
+    processEvent("earlier", "charge");
     services.responder = _ -> createResponse(status, "refused");
     List<String> keys = submitCharges(keyCount);
     runFor(Duration.ofMinutes(3));
@@ -244,6 +243,21 @@ class CallRefusalTest extends SimulatedScenario {
     services.responder = _ -> createResponse(200, "charged");
 
     assertEmitsOfEach(keys, "charged");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "emits while the route is missing")
+  void missingRouteRefusesNoCallAfterARestartOfAllNodes() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    startCluster();
+    processEvent("earlier", "charge");
+    services.responder = _ -> createResponse(404, "refused");
+    restartAllNodes(Duration.ofSeconds(1));
+
+    List<String> keys = submitCharges(2);
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(keys).flatMap(consumer::getEmits).as("emits while the route is missing").isEmpty();
   }
 
   @Test
