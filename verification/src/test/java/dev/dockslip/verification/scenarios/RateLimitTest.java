@@ -87,7 +87,7 @@ class RateLimitTest extends SimulatedScenario {
 
     for (int round = 0; round < 5; round++) {
       for (SimulatedNode node : cluster.getNodes()) {
-        cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(round % 2 * 40));
+        cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(round % 2 * 40L));
       }
       assertThat(runAndListAttempts(6).size()).isGreaterThan(ratePerSecond * 6 / 2);
       findIssuer()
