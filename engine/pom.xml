@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.dockslip</groupId>
       <artifactId>dockslip-api</artifactId>
     </dependency>

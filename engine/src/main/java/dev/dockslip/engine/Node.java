@@ -10,6 +10,8 @@ import dev.dockslip.engine.call.CallRecordGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.crash.CrashReporter;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.EntryChanges;
@@ -29,6 +31,7 @@ import dev.dockslip.engine.replication.SerialExecutor;
 import dev.dockslip.engine.scheduler.AdmissionPermits;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Crash;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.ServiceSample;
 import dev.dockslip.protocol.transport.ConnectionListener;
@@ -72,6 +75,8 @@ public final class Node {
   private final PeerMessages peers;
   private final ShortageReports shortages;
   private final OutboxReports outboxReports;
+  private final CrashSuspects crashSuspects = new CrashSuspects();
+  private final CrashReporter crashReporter;
   private final GracefulShutdown shutdown;
   private final SerialExecutor checkpointExecutor;
   private final EngineMetrics metrics = new EngineMetrics();
@@ -159,6 +164,14 @@ public final class Node {
     previews = new Previews(environment.eventLoop());
     shortages = new ShortageReports(nodeId, environment, replication::sendToNode);
     outboxReports = new OutboxReports(nodeId, replication::sendToNode);
+    crashReporter =
+        new CrashReporter(
+            nodeId,
+            crashSuspects,
+            environment.logStore(),
+            replication::sendToNode,
+            TimeUnit.NANOSECONDS.toMillis(environment.wallClockNanos().getAsLong()),
+            environment.eventLoop().getNanoTime());
     application =
         new NodeApplication(
             nodeId,
@@ -198,6 +211,7 @@ public final class Node {
             environment.eventLoop(),
             shortages,
             outboxReports,
+            crashReporter,
             shutdown,
             deployments);
     checkpointExecutor =
@@ -208,6 +222,11 @@ public final class Node {
   public void start() {
     replication.start();
     tick();
+  }
+
+  /** Reports the end of this node's previous process. Called before {@link #start}. */
+  public void reportCrash(Crash crash) {
+    var _ = crashSuspects.mergeCrash(crash, environment.eventLoop().getNanoTime());
   }
 
   /** Lets handlers run on this node before it leads; see {@link HandlerWarmUp}. */
@@ -292,6 +311,7 @@ public final class Node {
     archivedIntents.tick(nowNanos, partitions.getPlacement());
     backgroundBudget.tick(nowNanos);
     replication.setInputDelayed(backgroundBudget.isMostInputDelayed());
+    crashReporter.tick(nowNanos, partitions.getPlacement());
     callScheduler.tick();
     deployments.tick(nowNanos);
     if (environment.archive() != null) {
@@ -345,6 +365,7 @@ public final class Node {
         backgroundBudget,
         admissionPermits,
         handlerWarmUp,
+        crashSuspects,
         scanPermits,
         application::getInvocations,
         callScheduler,

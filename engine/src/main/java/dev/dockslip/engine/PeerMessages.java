@@ -3,6 +3,7 @@ package dev.dockslip.engine;
 import dev.dockslip.engine.call.ArchivedIntentGate;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.control.ControlPlane;
+import dev.dockslip.engine.crash.CrashReporter;
 import dev.dockslip.engine.deployment.Deployments;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.message.OutboxReports;
@@ -35,6 +36,7 @@ record PeerMessages(
     EventLoop eventLoop,
     ShortageReports shortages,
     OutboxReports outboxReports,
+    CrashReporter crashes,
     GracefulShutdown shutdown,
     Deployments deployments) {
   /** Handles a batch of messages between keys, a report to the control group, or their answers. */
@@ -50,6 +52,8 @@ record PeerMessages(
       outboxReports.handleReport(report);
     } else if (frame.message() instanceof Response.ShortageReport report) {
       shortages.onReport(peerId, report.shortage());
+    } else if (frame.message() instanceof Response.CrashEvidence evidence) {
+      crashes.handleEvidence(peerId, evidence, eventLoop.getNanoTime());
     } else if (frame.message() instanceof Response.HandoverPending) {
       shutdown.onReport(peerId);
     } else if (frame.message() instanceof Response.ArchiveQuery query) {

@@ -6,6 +6,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.containment.RunningInputs;
 import dev.dockslip.storage.disk.FileDisk;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.WriteAheadLog;
@@ -113,6 +114,12 @@ final class DataDirectory {
       }
     }
     return log;
+  }
+
+  /** Requires an open log, whose lock covers this file too. */
+  RunningInputs openRunningInputs(long nowMillis) throws IOException {
+    return RunningInputs.openFile(
+        path.resolve("running-inputs"), configuration.nodeId(), nowMillis);
   }
 
   /** Records in {@code log} that the state store, and so each later backup, has a mirror. */

@@ -15,6 +15,7 @@ import dev.dockslip.engine.NodeEnvironment;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.ServiceBindings;
 import dev.dockslip.engine.trace.InvocationTracer;
+import dev.dockslip.protocol.message.Crash;
 import dev.dockslip.protocol.message.Shortage;
 import dev.dockslip.server.api.HttpApi;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
@@ -22,6 +23,7 @@ import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
 import dev.dockslip.server.config.ListenAddresses;
 import dev.dockslip.server.config.ServerConfiguration;
+import dev.dockslip.server.containment.RunningInputs;
 import dev.dockslip.server.deployment.JarStore;
 import dev.dockslip.server.http.HttpServer;
 import dev.dockslip.server.logging.AsyncStandardError;
@@ -106,6 +108,7 @@ public final class DockslipServer implements AutoCloseable {
 
   private volatile Supplier<@Nullable Application> applicationSupplier = () -> null;
   private @Nullable DeletedDataPurge purge;
+  private volatile RunningInputs runningInputs = RunningInputs.DISABLED;
   private volatile boolean isClosing;
   private volatile boolean isWarm;
 
@@ -179,6 +182,7 @@ public final class DockslipServer implements AutoCloseable {
    */
   @Override
   public synchronized void close() {
+    runningInputs.recordCause(RunningInputs.Cause.UNRELATED);
     isClosing = true;
     while (!closeActions.isEmpty()) {
       try {
@@ -220,6 +224,7 @@ public final class DockslipServer implements AutoCloseable {
                       environment);
               // The node has read the log's position, by which peers detect a rollback.
               dataDirectory.recordManifestMirror(environment.logStore());
+              runningInputs.getPreviousCrash().ifPresent(crash -> reportCrash(newNode, crash));
               return newNode;
             });
     isNodeOpen = true;
@@ -277,12 +282,22 @@ public final class DockslipServer implements AutoCloseable {
         addresses.http());
   }
 
+  private static void reportCrash(Node node, Crash crash) {
+    LOGGER.warn(
+        "The previous process of node {} {} while it ran {} inputs",
+        crash.nodeId(),
+        crash.isSelfInflicted() ? "exited or exhausted its heap" : "was killed or crashed",
+        crash.inputs().size());
+    node.reportCrash(crash);
+  }
+
   private NodeEnvironment createEnvironment(
       Application application,
       NettyNetwork network,
       Supplier<CompletableFuture<DockslipClient>> client)
       throws IOException {
     WriteAheadLog log = openLog();
+    runningInputs = dataDirectory.openRunningInputs(wallClock.millis());
     RocksDbStateStore stateStore = dataDirectory.openStateStore();
     // This thread ends after the store, whose closing aborts its work.
     Executor purgeExecutor = startThreadPool("purge", 1);
@@ -303,12 +318,13 @@ public final class DockslipServer implements AutoCloseable {
     Executor backgroundExecutor =
         startThreadPool("background", Math.max(2, configuration.workerThreadCount() / 2));
     ThreadedServiceTransport serviceTransport =
-        new ThreadedServiceTransport(new ServiceBindings(application).listAll());
+        new ThreadedServiceTransport(new ServiceBindings(application).listAll(), runningInputs);
     closeActions.push(serviceTransport);
     ThreadedWorkerScheduler scheduler =
         new ThreadedWorkerScheduler(
             configuration.workerThreadCount(),
             configuration.nodeSettings().handlerTimeout(),
+            runningInputs,
             this::haltAfterFatalError);
     closeActions.push(
         () -> {
@@ -316,6 +332,8 @@ public final class DockslipServer implements AutoCloseable {
             LOGGER.warn("A handler ignores interrupts and is still running");
           }
         });
+    new DiskReserveKeeper(log, configuration, eventLoop, startThreadPool("disk-reserve", 1))
+        .startPolling();
     shortageSampler.startSampling(startThreadPool("shortages", 1));
     metrics.addRowIndex(
         stateStore::estimateIndexBytes, configuration.stateSettings().rowIndexBytes());
@@ -476,6 +494,7 @@ public final class DockslipServer implements AutoCloseable {
 
   private void haltProcess(Throwable failure) {
     try {
+      runningInputs.recordFailure(failure);
       LOGGER.error("Node {} stops after a fatal error", configuration.nodeId(), failure);
       AsyncStandardError.awaitDrained();
     } catch (OutOfMemoryError _) {

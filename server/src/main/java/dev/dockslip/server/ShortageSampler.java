@@ -63,7 +63,7 @@ final class ShortageSampler {
               configuration.dataDirectory());
       case DISK_RESERVE ->
           LOGGER.warn(
-              "The free space of {} is nearly used up; running no handler and receiving no snapshot. Enlarge the volume, or restart with a lower log.retention before the disk is full",
+              "The free space of {} is nearly used up; running no handler and receiving no snapshot. Enlarge the volume, or restart with a lower log.retention",
               configuration.dataDirectory());
     }
   }

@@ -4,6 +4,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.call.PermitNetwork;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.EngineLimits;
@@ -159,6 +160,7 @@ final class VirtualNode {
                 backgroundBudget,
                 new AdmissionPermits(/* permitCount= */ 1),
                 new HandlerWarmUp(() -> null),
+                CrashSuspects.NONE,
                 new Semaphore(1),
                 () -> invocations,
                 callScheduler,

@@ -116,7 +116,9 @@ public final class KeyCommands {
               + " has a call that is stopped or past its deadline; resolve the call first");
     }
     if (row.hasOpenInvocation) {
-      keys.putOpenInvocation(row, keys.getOpenInvocation(row).withFailureCount(0));
+      Invocation invocation = keys.getOpenInvocation(row);
+      recorder.allowRetry(row.id, invocation);
+      keys.putOpenInvocation(row, invocation.withFailureCount(0));
     }
     row.isPausedUntilCommand = false;
     row.isPausedByOperator = false;
@@ -183,6 +185,7 @@ public final class KeyCommands {
       return;
     }
     Invocation invocation = letter.withoutUnroutedCall().toRedriven();
+    recorder.allowRetry(row.id, invocation);
     keys.appendUnqueuedInput(row, invocation);
     keys.save(row);
     recorder.reportRedriven(row.id, invocation);

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,6 +25,9 @@ final class Attempt {
 
   /** Whether {@link ServiceLimiter} counts the attempt as one that may time out. */
   boolean isRestricted;
+
+  /** See {@link CrashSuspects}. */
+  boolean isTrial;
 
   /** The time at which the request was passed to the transport. */
   long startNanos;

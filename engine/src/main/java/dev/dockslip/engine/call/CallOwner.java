@@ -1,5 +1,6 @@
 package dev.dockslip.engine.call;
 
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.replication.ClockBounds;
 
 /** The partition leadership that a call belongs to. Called on the event loop. */
@@ -24,6 +25,11 @@ public interface CallOwner {
    */
   default boolean allowsAttemptUntil(long endNanos) {
     return true;
+  }
+
+  /** Returns the node's evidence of crashes. The default has none. */
+  default CrashSuspects getCrashSuspects() {
+    return CrashSuspects.NONE;
   }
 
   /** Returns the partition's bounds on the time. */

@@ -1,6 +1,8 @@
 package dev.dockslip.engine.call;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.engine.crash.InputIds;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.TraceContext;
@@ -20,6 +22,10 @@ public final class PendingCall {
   final @Nullable TraceContext traceContext;
   final long deadline;
   final boolean isBacklog;
+
+  /** That of a service function in the evidence of crashes, and 0 for other calls. */
+  final long inputId;
+
   final Consumer<AttemptResult.CallOutcome> callback;
   @Nullable Runnable renewalCallback;
   @Nullable AttemptMarker marker;
@@ -104,6 +110,10 @@ public final class PendingCall {
     this.service = service;
     maxProcessingTime = service.policy().maxProcessingTime();
     this.request = request;
+    inputId =
+        service.endpoint() instanceof ServiceEndpoint.Local
+            ? InputIds.computeCallId(request.callId())
+            : 0;
     this.traceContext = traceContext;
     this.deadline = deadline;
     this.isBacklog = isBacklog;

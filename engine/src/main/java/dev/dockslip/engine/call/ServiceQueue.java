@@ -3,6 +3,7 @@ package dev.dockslip.engine.call;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
@@ -417,12 +418,18 @@ final class ServiceQueue {
       }
       int slotCount =
           limiter.countFreeSlots(call, isRestricted(call, nowNanos), liveCalls.getSize(), nowNanos);
+      CrashSuspects.Verdict verdict =
+          call.owner.getCrashSuspects().judgeInput(call.inputId, 0, nowNanos);
       if (slotCount <= 0) {
         return false;
       } else if (endIfObsolete(call, nowNanos)) {
         calls.remove();
       } else if (!isSendable(call, nowNanos)) {
         delayCall(calls.remove(), RECHECK_DELAY_MILLIS);
+      } else if (verdict == CrashSuspects.Verdict.HOLD) {
+        delayCall(calls.remove(), CrashSuspects.RECHECK_DELAY.toMillis());
+      } else if (verdict == CrashSuspects.Verdict.QUARANTINE) {
+        quarantineCall(calls.remove());
       } else if (!responseBudget.allowsAttempt(sentAttempts.size() + countUnsentAttempts())) {
         return false;
       } else if (exceedsQueueDelay(call, nowNanos) && !backlogAllowance.allowsAttempt()) {
@@ -435,6 +442,12 @@ final class ServiceQueue {
         return preparePermit(priority, Math.min(calls.size(), slotCount), nowNanos);
       }
     }
+  }
+
+  private void quarantineCall(PendingCall call) {
+    ambiguousCount++;
+    call.callback.accept(
+        new AttemptResult.Violated(call.owner.getCrashSuspects().createViolation(call.inputId, 0)));
   }
 
   /** Returns whether {@code priority} has a permit, and asks for {@code count} if not. */
@@ -546,6 +559,13 @@ final class ServiceQueue {
     attempt.sequence = ++sentCount;
     attempt.call.attemptCount.incrementAndGet();
     sentAttempts.add(attempt);
+    CrashSuspects suspects = attempt.call.owner.getCrashSuspects();
+    attempt.isTrial =
+        suspects.judgeInput(attempt.call.inputId, 0, attempt.startNanos)
+            == CrashSuspects.Verdict.TRIAL;
+    if (attempt.isTrial) {
+      suspects.beginTrial(attempt.call.inputId, () -> attempt.hasEnded, attempt.startNanos);
+    }
     transport.send(
         attempt.call.service,
         request.callId(),
@@ -561,6 +581,10 @@ final class ServiceQueue {
     releaseSlot(attempt);
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
+    boolean wasHarmless =
+        !(result instanceof AttemptResult.Violated)
+            && attempt.delivery.get() == Attempt.Delivery.STARTED;
+    call.owner.getCrashSuspects().endRun(call.inputId, 0, attempt.isTrial, wasHarmless);
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
     if (call.hasFailedSlowly
         && attempt.priority != Priority.TIMED_OUT
@@ -714,6 +738,11 @@ final class ServiceQueue {
     @Override
     public void limitReservation(int byteCount) {
       responseBudget.limitReservation(attempt, byteCount);
+    }
+
+    @Override
+    public boolean isTrial() {
+      return attempt.isTrial;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.crash.InputIds;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.scheduler.RunnableKeys;
@@ -48,6 +49,7 @@ public final class Execution implements HandlerRun {
   public @Nullable Long startNanos;
 
   boolean isSuspect;
+  boolean isTrial;
   public long timerDelayMillis;
 
   /** Whether {@link Quarantine} has counted this run as unfinished. */
@@ -63,6 +65,8 @@ public final class Execution implements HandlerRun {
   boolean hasRequestIndependentCallIds;
 
   private final InvocationEnvironment environment;
+  private final long inputId;
+  private final long contentId;
   private @Nullable RunResult result;
   private volatile long timeoutExtensionNanos;
   private volatile boolean isStarted;
@@ -82,6 +86,9 @@ public final class Execution implements HandlerRun {
     this.row = row;
     this.invocation = invocation;
     this.source = source;
+    long keyHash = InputIds.hashKeyAndStep(keyId, invocation);
+    inputId = InputIds.computeInputId(keyHash, invocation.trigger());
+    contentId = InputIds.computeContentId(keyHash, invocation.trigger());
   }
 
   @Override
@@ -199,6 +206,21 @@ public final class Execution implements HandlerRun {
         violation = newViolation;
       }
     }
+  }
+
+  @Override
+  public long getInputId() {
+    return inputId;
+  }
+
+  @Override
+  public long getContentId() {
+    return contentId;
+  }
+
+  @Override
+  public boolean isTrial() {
+    return isTrial;
   }
 
   @Override

@@ -140,6 +140,19 @@ public final class InvocationRecorder {
     }
   }
 
+  /** Makes the input of a run that must not start yet durable, and delays its key. */
+  public void holdRun(Execution run) {
+    quarantine.delayRun(run);
+    if (run.source != Execution.Source.OPEN_INVOCATION) {
+      keys.save(pinInvocation(run, run.invocation));
+    }
+  }
+
+  /** Notes that an operator has asked to run {@code invocation} again. */
+  public void allowRetry(KeyId keyId, Invocation invocation) {
+    quarantine.allowRetry(keyId, invocation);
+  }
+
   /** Makes the input of an unfinished run durable, so that the partition can continue. */
   public void detachRun(Execution run) {
     run.isDetached = true;

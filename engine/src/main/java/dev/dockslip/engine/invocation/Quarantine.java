@@ -1,5 +1,7 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.crash.CrashSuspects;
+import dev.dockslip.engine.crash.InputIds;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
@@ -14,7 +16,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>After an inconclusive {@link Violation}, an invocation is rerun as a suspect, apart from the
  * other suspects. A long run is also counted in the log until it ends, so that later leaders know
- * how many leaders were lost during runs of that invocation, whatever the cause.
+ * how many leaders were lost during runs of that invocation, whatever the cause. {@link
+ * CrashSuspects} covers the runs that end their process before that count has committed.
  */
 public final class Quarantine {
   /** A shorter run would end before its count had committed. */
@@ -36,13 +39,16 @@ public final class Quarantine {
 
   private final RunnableKeys runQueue;
   private final LeaderClock clock;
+  private final CrashSuspects crashSuspects;
 
   private final StoredCounts unfinishedRunCounts;
 
   /** Stored, because the collections that a violation causes can end the leader's term. */
   private final StoredCounts violationCounts;
 
-  public Quarantine(Journal journal, RunnableKeys runQueue, LeaderClock clock) {
+  public Quarantine(
+      Journal journal, RunnableKeys runQueue, LeaderClock clock, CrashSuspects crashSuspects) {
+    this.crashSuspects = crashSuspects;
     this.runQueue = runQueue;
     this.clock = clock;
     unfinishedRunCounts = new StoredCounts(journal, Table.UNFINISHED_RUN_COUNT);
@@ -52,11 +58,41 @@ public final class Quarantine {
     }
   }
 
-  /** Applies what is known of an open invocation to its next {@code run}. */
-  public void prepareRun(Execution run) {
-    if (run.source != Execution.Source.OPEN_INVOCATION) {
-      return;
+  /** Applies what is known of its input to {@code run}. Returns false if it must not start yet. */
+  public boolean prepareRun(Execution run) {
+    if (run.source == Execution.Source.OPEN_INVOCATION) {
+      applyCounts(run);
     }
+    switch (crashSuspects.judgeInput(run.getInputId(), run.getContentId(), clock.getNanoTime())) {
+      case RUN -> {}
+      case HOLD -> {
+        return run.hasConclusiveViolation();
+      }
+      case TRIAL -> {
+        if (run.source != Execution.Source.OPEN_INVOCATION) {
+          return false;
+        }
+        run.isTrial = true;
+        crashSuspects.beginTrial(run.getInputId(), run::isAbandoned, clock.getNanoTime());
+      }
+      case QUARANTINE ->
+          run.reportViolation(crashSuspects.createViolation(run.getInputId(), run.getContentId()));
+    }
+    return true;
+  }
+
+  /** Has the key of a run that must not start yet try again. */
+  void delayRun(Execution run) {
+    runQueue.startBackoff(run.keyId, clock.getNanoTime() + CrashSuspects.RECHECK_DELAY.toNanos());
+  }
+
+  /** Lets {@code invocation} run again, whatever crashes it has caused. */
+  void allowRetry(KeyId keyId, Invocation invocation) {
+    crashSuspects.allowRetry(
+        InputIds.computeInputId(InputIds.hashKeyAndStep(keyId, invocation), invocation.trigger()));
+  }
+
+  private void applyCounts(Execution run) {
     run.isSuspect = violationCounts.getCount(run.keyId) > 0;
     int count = unfinishedRunCounts.getCount(run.keyId);
     if (count >= MAX_LOST_RUN_COUNT) {
@@ -70,7 +106,10 @@ public final class Quarantine {
   }
 
   void countRunIfLong(Execution run, long durationNanos) {
-    if (!run.isCounted && durationNanos >= MIN_COUNTED_RUN_NANOS) {
+    if (!run.isTrial && crashSuspects.hasTrial()) {
+      // If this leader is lost now, the trial is the likely cause.
+      discountRun(run);
+    } else if (!run.isCounted && durationNanos >= MIN_COUNTED_RUN_NANOS) {
       run.isCounted = true;
       unfinishedRunCounts.addToCount(run.keyId, 1);
     }
@@ -93,6 +132,10 @@ public final class Quarantine {
   /** Notes that {@code run} has ended. Returns whether its invocation is rerun. */
   boolean endRun(Execution run) {
     Violation violation = run.getViolation();
+    // Any other input ends for good with this run's record, or comes back as an open invocation.
+    if (run.source == Execution.Source.OPEN_INVOCATION) {
+      crashSuspects.endRun(run.getInputId(), run.getContentId(), run.isTrial, violation == null);
+    }
     if (violation != null && !violation.isContention()) {
       violationCounts.addToCount(run.keyId, 1);
     }

@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.invocation.UnboundedWaitWarnings;
@@ -346,6 +347,11 @@ final class Leadership implements LeaderHost {
   @Override
   public InvocationTracer getTracer() {
     return services.environment().tracer();
+  }
+
+  @Override
+  public CrashSuspects getCrashSuspects() {
+    return services.crashSuspects();
   }
 
   @Override

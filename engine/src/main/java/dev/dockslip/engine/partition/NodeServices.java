@@ -3,6 +3,7 @@ package dev.dockslip.engine.partition;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.CallScheduler;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.limit.MemoryBudgets;
 import dev.dockslip.engine.message.OutboxReports;
@@ -50,6 +51,7 @@ public record NodeServices(
     BackgroundBudget backgroundBudget,
     AdmissionPermits admissionPermits,
     HandlerWarmUp handlerWarmUp,
+    CrashSuspects crashSuspects,
     Semaphore scanPermits,
     Supplier<@Nullable InvocationEnvironment> invocations,
     CallScheduler callScheduler,

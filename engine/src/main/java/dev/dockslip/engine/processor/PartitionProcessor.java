@@ -146,7 +146,7 @@ public final class PartitionProcessor {
     clients = new KnownClients(context);
     timers = new TimerIndex(context, keyLoader, clients);
     runQueue = new RunnableKeys(context);
-    quarantine = new Quarantine(journal, runQueue, clock);
+    quarantine = new Quarantine(journal, runQueue, clock, host.getCrashSuspects());
     producers = new ProducerTable(context);
     InboxQuota inboxQuota = new InboxQuota(context);
     idempotencyKeys = new IdempotencyTable(context, inboxQuota);
@@ -317,8 +317,9 @@ public final class PartitionProcessor {
     while (allowsStep() && scheduler.selectStep()) {
       roundStepCount++;
       Execution run = scheduler.runStep();
-      if (run != null) {
-        quarantine.prepareRun(run);
+      if (run != null && !quarantine.prepareRun(run)) {
+        recorder.holdRun(run);
+      } else if (run != null) {
         run.timerDelayMillis = run.row.data.getFirstDueTime() - clock.getTime();
         return run;
       }

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.spi;
 
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.protocol.message.Crash;
 import org.jspecify.annotations.Nullable;
 
 /** One run of application code. */
@@ -47,4 +48,19 @@ public interface HandlerRun {
 
   /** Returns whether the previous run had an inconclusive violation. Suspects must not overlap. */
   boolean isSuspect();
+
+  /** Returns the {@link Crash.Run#inputId} to record while it executes, or 0 to record nothing. */
+  default long getInputId() {
+    return 0;
+  }
+
+  /** See {@link Crash.Run#contentId}. */
+  default long getContentId() {
+    return 0;
+  }
+
+  /** See {@link Crash.Run#isTrial}. */
+  default boolean isTrial() {
+    return false;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.spi;
 
+import dev.dockslip.protocol.message.Crash;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,11 @@ public interface ResponseReceiver extends Consumer<AttemptResult> {
 
   /** Lowers the reservation, before or after its request, to the response's announced size. */
   default void limitReservation(int byteCount) {}
+
+  /** See {@link Crash.Run#isTrial}. */
+  default boolean isTrial() {
+    return false;
+  }
 
   /** Returns whether there is memory for a response that has no reservation. */
   default boolean hasMemory() {

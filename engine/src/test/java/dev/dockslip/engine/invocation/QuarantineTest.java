@@ -2,12 +2,15 @@ package dev.dockslip.engine.invocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.spi.HeapContentionError;
 import dev.dockslip.engine.spi.Violation;
+import dev.dockslip.protocol.message.Crash;
 import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,19 +40,35 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K3", message = "runs of the input")
   void inputThatEndsEachLeaderAtOnceIsQuarantined() {
     for (int count = 0; count < 3; count++) {
-      Execution run = startRunAfter(Duration.ofMinutes(1));
+      Execution run = waitForRun();
       leader.detachRun(run);
       fixture.finishRound(leader);
       run.execute();
+      reportExit(run);
       replaceLeader();
     }
 
-    completeRun(startRunAfter(Duration.ofMinutes(1)));
+    completeRun(waitForRun());
 
     assertThat(handlerRunCount).as("runs of the input").isEqualTo(3);
+    assertKeyIsPaused();
+  }
+
+  @Test
+  void leaderThatIsLostDuringATrialDoesNotCountAgainstOtherRuns() {
+    loseLeaderDuringRun();
+    loseLeaderDuringRun();
+    detachLongRun(startRunAfter(Duration.ofMinutes(1)));
+    fixture.crashSuspects.beginTrial(1, () -> false, fixture.nowNanos);
+    assertThat(startRunAfter(Duration.ofSeconds(1))).isNull();
+    fixture.finishRound(leader);
+    replaceLeader();
+
+    completeRun(startRunAfter(Duration.ofMinutes(1)));
+
+    assertThat(handlerRunCount).isEqualTo(4);
   }
 
   @Test
@@ -195,6 +214,24 @@ class QuarantineTest {
     assertThat(run.isAbandoned()).isFalse();
     assertThat(startRunAfter(Duration.ofMinutes(1))).isNull();
     assertThat(run.isAbandoned()).isTrue();
+  }
+
+  /** Reports what a restarted node has found in its record of the running inputs. */
+  private void reportExit(Execution run) {
+    var recorded = new Crash.Run(run.getInputId(), run.getContentId(), run.isTrial());
+    fixture.crashSuspects.mergeCrash(
+        new Crash(1, fixture.nowNanos, /* isSelfInflicted= */ true, List.of(recorded)),
+        fixture.nowNanos);
+  }
+
+  private Execution waitForRun() {
+    Execution run = null;
+    for (int step = 0; run == null && step < 1000; step++) {
+      fixture.finishRound(leader);
+      fixture.crashSuspects.tick(fixture.nowNanos);
+      run = startRunAfter(CrashSuspects.RECHECK_DELAY);
+    }
+    return run;
   }
 
   private void assertKeyIsPaused() {

@@ -6,6 +6,7 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.call.PendingCall;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.history.LogScan;
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.invocation.Execution;
@@ -49,6 +50,7 @@ public final class LeaderFixture {
   public final Map<MemoryUse, MemoryAccount> firstAccountsByUse = new EnumMap<>(MemoryUse.class);
   public Runnable loadListener = () -> {};
   boolean areRowsCold;
+  public final CrashSuspects crashSuspects = new CrashSuspects();
   public long nowNanos;
 
   /** Makes the engine's own work take time. */
@@ -198,6 +200,11 @@ public final class LeaderFixture {
     @Override
     public long findConfirmationAge() {
       return 0;
+    }
+
+    @Override
+    public CrashSuspects getCrashSuspects() {
+      return crashSuspects;
     }
 
     @Override

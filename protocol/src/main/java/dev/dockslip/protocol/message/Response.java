@@ -407,6 +407,14 @@ public sealed interface Response extends Message {
   /** A node's repeated notice to its peers that it is shutting down, and still has to commit. */
   record HandoverPending() implements Response {}
 
+  /**
+   * A node's repeated notice to its peers after crashes, since format 5.
+   *
+   * @param crashes the sender's own, or the receiver's without the inputs that were cleared
+   * @param trialIds the inputs that the sender runs as trials, or is about to
+   */
+  record CrashEvidence(List<Crash> crashes, List<Long> trialIds) implements Response {}
+
   /** A node's question to all others, while it holds calls that require archived intents. */
   record ArchiveQuery(long instanceId, long round) implements Response {}
 

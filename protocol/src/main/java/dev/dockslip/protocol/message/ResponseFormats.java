@@ -24,6 +24,16 @@ final class ResponseFormats {
               (response, writer) -> writer.writeEnum(response.shortage()),
               reader -> new Response.ShortageReport(reader.readEnum(Shortage.values()))),
           new MessageFormat<>(
+              253,
+              Response.CrashEvidence.class,
+              (evidence, writer) ->
+                  writer
+                      .writeList(evidence.crashes(), Crash::writeTo)
+                      .writeList(evidence.trialIds(), (id, out) -> out.writeLong(id)),
+              reader ->
+                  new Response.CrashEvidence(
+                      reader.readList(Crash::readFrom), reader.readList(ByteReader::readLong))),
+          new MessageFormat<>(
               189,
               Response.HandoverPending.class,
               (response, writer) -> {},

@@ -1,12 +1,14 @@
 package dev.dockslip.server.calls;
 
 import dev.dockslip.api.ServiceEndpoint;
+import dev.dockslip.engine.crash.InputIds;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.ClassInitializers;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
+import dev.dockslip.server.containment.RunningInputs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,10 @@ final class FunctionRunner {
   /** By call id. A function that ignores its interruption overlaps the next attempts. */
   private final Map<String, List<Attempt>> runningAttempts = new ConcurrentHashMap<>();
 
-  FunctionRunner() {
+  private final RunningInputs runningInputs;
+
+  FunctionRunner(RunningInputs runningInputs) {
+    this.runningInputs = runningInputs;
     timeouts.setRemoveOnCancelPolicy(true);
   }
 
@@ -262,7 +267,8 @@ final class FunctionRunner {
                       (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).toList())
                   .size()
               > 1;
-      try {
+      try (RunningInputs.Slot slot = runningInputs.acquireSlot()) {
+        slot.beginRun(InputIds.computeCallId(callId), 0, receiver.isTrial());
         AttemptResult functionResult = AttemptResult.runFunction(endpoint, callId, request);
         boolean hasTimedOut = System.nanoTime() - deadlineNanos >= 0;
         return functionResult instanceof AttemptResult.Refused(int status, _)

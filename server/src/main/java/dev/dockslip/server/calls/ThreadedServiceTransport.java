@@ -6,6 +6,7 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.server.containment.RunningInputs;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -63,9 +64,16 @@ public final class ThreadedServiceTransport implements ServiceTransport, AutoClo
   private volatile IdentityHashMap<Application.ServiceBinding, HttpService> httpServices =
       new IdentityHashMap<>();
 
-  private final FunctionRunner functions = new FunctionRunner();
+  private final FunctionRunner functions;
 
   public ThreadedServiceTransport(Collection<Application.ServiceBinding> services) {
+    this(services, RunningInputs.DISABLED);
+  }
+
+  /** Also records the running functions in {@code runningInputs}. */
+  public ThreadedServiceTransport(
+      Collection<Application.ServiceBinding> services, RunningInputs runningInputs) {
+    functions = new FunctionRunner(runningInputs);
     addServices(services);
   }
 

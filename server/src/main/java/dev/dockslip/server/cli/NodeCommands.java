@@ -5,7 +5,9 @@ import dev.dockslip.server.DockslipServer;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.containment.AbortHandler;
+import dev.dockslip.server.containment.RunningInputs;
 import dev.dockslip.server.containment.StopError;
+import dev.dockslip.server.containment.ThrashingDetector;
 import dev.dockslip.server.logging.AsyncStandardError;
 import dev.dockslip.server.startup.AotCacheBuilder;
 import java.io.IOException;
@@ -63,7 +65,17 @@ final class NodeCommands {
             AsyncStandardError.awaitDrained();
           };
       TerminationSignals.runBeforeExit(shutdown);
-      Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "shutdown"));
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    // After a signal, the cause is known already. Otherwise, generated code has
+                    // called exit.
+                    RunningInputs.getLatestOpened().recordCause(RunningInputs.Cause.SELF_INFLICTED);
+                    shutdown.run();
+                  },
+                  "shutdown"));
+      ThrashingDetector.startThread(Server::haltForExhaustedHeap);
       AotCacheBuilder.startIfRequested();
       printResult("Started the node of " + configurationFile);
       Thread.currentThread().join();
@@ -72,12 +84,17 @@ final class NodeCommands {
     /** A thread of the node that has run out of memory may have left its state half changed. */
     private static void handleUncaughtFailure(Thread thread, Throwable failure) {
       boolean isLogged = false;
+      boolean isFatal = failure instanceof OutOfMemoryError;
       try {
+        isFatal = isFatal && !isApplicationFailure(thread, failure);
+        if (isFatal) {
+          RunningInputs.getLatestOpened().recordFailure(failure);
+        }
         LoggerFactory.getLogger(DockslipServer.class)
             .error("Thread {} failed", thread.getName(), failure);
         isLogged = true;
       } finally {
-        if (failure instanceof OutOfMemoryError && !isApplicationFailure(thread, failure)) {
+        if (isFatal) {
           try {
             if (!isLogged) {
               AsyncStandardError.reportOutOfMemory();
@@ -87,6 +104,16 @@ final class NodeCommands {
             Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
           }
         }
+      }
+    }
+
+    private static void haltForExhaustedHeap() {
+      try {
+        RunningInputs.getLatestOpened().recordCause(RunningInputs.Cause.SELF_INFLICTED);
+        AsyncStandardError.reportOutOfMemory();
+        AsyncStandardError.awaitDrained();
+      } finally {
+        Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
       }
     }
 

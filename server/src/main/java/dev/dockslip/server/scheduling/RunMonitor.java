@@ -8,6 +8,7 @@ import dev.dockslip.engine.spi.Violation;
 import dev.dockslip.server.containment.ClassInitializers;
 import dev.dockslip.server.containment.GuardedThread;
 import dev.dockslip.server.containment.HeapShare;
+import dev.dockslip.server.containment.RunningInputs;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -52,6 +53,7 @@ final class RunMonitor implements AutoCloseable {
   private final KernelThread kernelThread = KernelThread.getCurrent();
   private final GuardedThread guardedThread;
   private final PartitionWorker worker;
+  private final RunningInputs.Slot slot;
   private final SlowRunPredictor predictor;
   private final Duration handlerTimeout;
   private final Listener listener;
@@ -81,9 +83,11 @@ final class RunMonitor implements AutoCloseable {
       PartitionWorker worker,
       SlowRunPredictor predictor,
       Duration handlerTimeout,
+      RunningInputs.Slot slot,
       Listener listener,
       Consumer<RunMonitor> closeAction) {
     this.worker = worker;
+    this.slot = slot;
     this.predictor = predictor;
     this.handlerTimeout = handlerTimeout;
     this.listener = listener;
@@ -104,7 +108,9 @@ final class RunMonitor implements AutoCloseable {
     currentRun = run;
     state.setRelease(sequence);
     guardedThread.beginCallback();
+    slot.beginRun(run.getInputId(), run.getContentId(), run.isTrial());
     run.execute();
+    slot.endRun();
     reportViolation(run, guardedThread.endCallback());
     boolean wasFast = state.compareAndSet(sequence, NO_RUN);
     if (!wasFast) {
@@ -258,6 +264,7 @@ final class RunMonitor implements AutoCloseable {
         lease.close();
       }
     }
+    slot.close();
     guardedThread.close();
     closeAction.accept(this);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.engine.spi.WorkerScheduler;
+import dev.dockslip.server.containment.RunningInputs;
 import dev.dockslip.server.scheduling.IsolatedPool.Resource;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -50,9 +51,18 @@ public final class ThreadedWorkerScheduler implements WorkerScheduler {
   /** Starts {@code threadCount} workers and the watchdog. */
   public ThreadedWorkerScheduler(
       int threadCount, Duration handlerTimeout, Consumer<Throwable> fatalErrorHandler) {
+    this(threadCount, handlerTimeout, RunningInputs.DISABLED, fatalErrorHandler);
+  }
+
+  /** Also records the running inputs in {@code runningInputs}. */
+  public ThreadedWorkerScheduler(
+      int threadCount,
+      Duration handlerTimeout,
+      RunningInputs runningInputs,
+      Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.threadCount = threadCount;
-    watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout);
+    watchdog = new Watchdog(predictor, MAX_HANDLER_THREAD_COUNT, handlerTimeout, runningInputs);
     runQueue = new RunQueue<>(System::nanoTime, watchdog::resumeTicks);
     blockingPool = createPool(Resource.THREADS, MAX_BLOCKING_RUN_COUNT);
     cpuBoundPool = createPool(Resource.CORES, Math.max(1, threadCount / 2));

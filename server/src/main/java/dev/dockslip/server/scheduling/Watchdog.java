@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.engine.spi.PartitionWorker;
 import dev.dockslip.server.containment.HeapShare;
+import dev.dockslip.server.containment.RunningInputs;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,7 @@ final class Watchdog {
 
   private final RunAdmission admission = new RunAdmission(MAX_ABANDONED_RUN_COUNT);
   private final Duration handlerTimeout;
+  private final RunningInputs runningInputs;
   private final Set<RunMonitor> monitors = ConcurrentHashMap.newKeySet();
 
   /** The monitors of abandoned runs that have not been interrupted yet. */
@@ -38,7 +40,12 @@ final class Watchdog {
   /**
    * Creates a watchdog that reports no slow run while over {@code maxThreadCount} are monitored.
    */
-  Watchdog(SlowRunPredictor predictor, int maxThreadCount, Duration handlerTimeout) {
+  Watchdog(
+      SlowRunPredictor predictor,
+      int maxThreadCount,
+      Duration handlerTimeout,
+      RunningInputs runningInputs) {
+    this.runningInputs = runningInputs;
     this.handlerTimeout = handlerTimeout;
     this.predictor = predictor;
     this.maxThreadCount = maxThreadCount;
@@ -47,7 +54,13 @@ final class Watchdog {
   /** Monitors the calling thread until the result is closed. */
   RunMonitor monitorCurrentThread(PartitionWorker worker, RunMonitor.Listener listener) {
     RunMonitor monitor =
-        new RunMonitor(worker, predictor, handlerTimeout, listener, this::removeMonitor);
+        new RunMonitor(
+            worker,
+            predictor,
+            handlerTimeout,
+            runningInputs.acquireSlot(),
+            listener,
+            this::removeMonitor);
     monitors.add(monitor);
     resumeTicks();
     return monitor;

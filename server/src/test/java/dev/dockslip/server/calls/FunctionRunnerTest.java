@@ -8,6 +8,7 @@ import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.server.application.ApplicationClassLoader;
+import dev.dockslip.server.containment.RunningInputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,7 @@ class FunctionRunnerTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
 
-  private final FunctionRunner runner = new FunctionRunner();
+  private final FunctionRunner runner = new FunctionRunner(RunningInputs.DISABLED);
   private final AtomicInteger computingCount = new AtomicInteger();
   private volatile boolean isReleased;
 

@@ -72,7 +72,8 @@ public final class FaultyApplication implements ApplicationProvider {
     EXIT_BY_METHOD_HANDLE,
     HALT_BY_BOUND_HANDLE,
     CRASH_IN_NATIVE_CODE,
-    ABORT_IN_NATIVE_CODE
+    ABORT_IN_NATIVE_CODE,
+    EXIT_IN_NATIVE_CODE
   }
 
   static String createEvent(EntryPoint entryPoint, Action action) {
@@ -170,6 +171,8 @@ public final class FaultyApplication implements ApplicationProvider {
               () -> MethodHandles.lookup().bind(Runtime.getRuntime(), "halt", EXIT_TYPE));
       case CRASH_IN_NATIVE_CODE -> dereferenceNullPointer();
       case ABORT_IN_NATIVE_CODE -> callNativeFunction("abort", FunctionDescriptor.ofVoid());
+      case EXIT_IN_NATIVE_CODE ->
+          callNativeFunction("exit", FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT), 1);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.dockslip.server.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.server.containment.RunningInputs;
 import dev.dockslip.server.scheduling.IsolatedPool.Resource;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -81,7 +82,8 @@ class IsolatedPoolTest {
 
   private IsolatedPool createPool(Resource resource, int maxRunCount) {
     SlowRunPredictor predictor = new SlowRunPredictor();
-    Watchdog watchdog = new Watchdog(predictor, maxRunCount, Duration.ofMinutes(1));
+    Watchdog watchdog =
+        new Watchdog(predictor, maxRunCount, Duration.ofMinutes(1), RunningInputs.DISABLED);
     return new IsolatedPool(resource, maxRunCount, startedTasks::add, watchdog, predictor);
   }
 

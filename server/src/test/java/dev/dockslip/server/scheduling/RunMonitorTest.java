@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.server.Conditions;
+import dev.dockslip.server.containment.RunningInputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,12 @@ class RunMonitorTest implements RunMonitor.Listener {
                 () -> {
                   try (RunMonitor opened =
                       new RunMonitor(
-                          partition, new SlowRunPredictor(), Conditions.TIMEOUT, this, _ -> {})) {
+                          partition,
+                          new SlowRunPredictor(),
+                          Conditions.TIMEOUT,
+                          RunningInputs.DISABLED.acquireSlot(),
+                          this,
+                          _ -> {})) {
                     opened.execute(
                         new FakeRun(
                             "type",

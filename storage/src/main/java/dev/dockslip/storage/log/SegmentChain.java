@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * zeros in the background. Writes never wait for a spare: without one, the head grows.
  */
 final class SegmentChain {
-  private static final int MAX_SPARE_FILES = 4;
+  static final int MAX_SPARE_FILES = 4;
 
   /** The zeros that one background task writes. */
   private static final int FILL_CHUNK_BYTES = 1 << 20;

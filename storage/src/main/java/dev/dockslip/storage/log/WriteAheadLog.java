@@ -139,6 +139,7 @@ public final class WriteAheadLog implements LogStore {
             "segmentBytes must be at least %d whole blocks of %d bytes, but is %d"
                 .formatted(MIN_SEGMENT_BLOCKS, blockBytes, settings.segmentBytes()));
       }
+      DiskReserve.deleteFileIfLogCanShrink(disk, settings);
       IoScheduler scheduler = new IoScheduler(eventLoop, syncExecutor, backgroundExecutor);
       return new WriteAheadLog(disk, settings, scheduler, LogRecovery.recoverLog(disk));
     } catch (IOException | RuntimeException e) {
@@ -146,6 +147,14 @@ public final class WriteAheadLog implements LogStore {
         throw e;
       }
     }
+  }
+
+  /**
+   * Sets aside up to {@code targetBytes} of the disk, which {@link #open} frees after the retention
+   * was lowered. Adds at most {@code maxAddedBytes}. Blocks, and may be called on any one thread.
+   */
+  public void extendReserve(long targetBytes, long maxAddedBytes) throws IOException {
+    DiskReserve.extendFile(disk, targetBytes, maxAddedBytes);
   }
 
   static void checkPayloadLength(byte[] payload) {

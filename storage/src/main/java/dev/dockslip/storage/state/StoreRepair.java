@@ -25,12 +25,21 @@ public final class StoreRepair {
   private final StateStoreSettings settings;
   private final long hashSeed;
 
+  /** Whether {@link #directory} cannot be renamed, and so contains its replacement. */
+  private final boolean isInPlace;
+
   private StoreRepair(Path directory, StateStoreSettings settings, long hashSeed)
       throws IOException {
-    this.directory = resolveLink(directory.toAbsolutePath());
+    this(directory, settings, hashSeed, !canRename(resolveLink(directory)));
+  }
+
+  StoreRepair(Path directory, StateStoreSettings settings, long hashSeed, boolean isInPlace)
+      throws IOException {
+    this.directory = resolveLink(directory);
     this.settings = settings;
     this.hashSeed = hashSeed;
-    replacementDirectory = this.directory.resolveSibling(this.directory.getFileName() + ".new");
+    this.isInPlace = isInPlace;
+    replacementDirectory = resolveWithSuffix(".new");
   }
 
   /**
@@ -39,20 +48,25 @@ public final class StoreRepair {
    */
   public static RocksDbStateStore openOrRepair(
       Path directory, StateStoreSettings settings, long hashSeed) throws IOException {
-    StoreRepair repair = new StoreRepair(directory, settings, hashSeed);
-    if (Files.notExists(directory) && Files.exists(repair.replacementDirectory)) {
-      repair.installReplacement();
+    return new StoreRepair(directory, settings, hashSeed).openStore(directory);
+  }
+
+  /** Opens the store under {@code path}, which may be a link to {@link #directory}. */
+  RocksDbStateStore openStore(Path path) throws IOException {
+    if (Files.notExists(path) && Files.exists(replacementDirectory)) {
+      installReplacement();
     }
-    repair.repairManifest();
+    new InPlaceReplacement(directory).resumeIfInterrupted(createCorruptPath());
+    repairManifest();
     try {
-      return RocksDbStateStore.open(directory, settings, hashSeed);
+      return RocksDbStateStore.open(path, settings, hashSeed);
     } catch (CorruptStateStoreException exception) {
       LOGGER.warn("The state store is corrupt; copying its intact partitions", exception);
-      try (RocksDbStateStore target = repair.createReplacement()) {
-        repair.copyIntactPartitions(new StoreDirectory(directory), target, new HashSet<>());
+      try (RocksDbStateStore target = createReplacement()) {
+        copyIntactPartitions(new StoreDirectory(path), target, new HashSet<>());
       }
-      repair.replaceStore();
-      return RocksDbStateStore.open(directory, settings, hashSeed);
+      replaceStore();
+      return RocksDbStateStore.open(path, settings, hashSeed);
     }
   }
 
@@ -64,19 +78,31 @@ public final class StoreRepair {
     new StoreRepair(directory, settings, hashSeed).repairManifest();
   }
 
-  /** Returns the target of a linked store, if a replacement beside it is on the same volume. */
   private static Path resolveLink(Path directory) throws IOException {
-    if (!Files.isSymbolicLink(directory)) {
-      return directory;
+    if (Files.exists(directory)) {
+      return directory.toRealPath();
     }
-    Path target = directory.resolveSibling(Files.readSymbolicLink(directory));
-    Path parent = target.getParent();
-    boolean canRename =
-        parent != null
+    Path path = directory.toAbsolutePath();
+    return Files.isSymbolicLink(path) ? path.resolveSibling(Files.readSymbolicLink(path)) : path;
+  }
+
+  /** Returns false for a mount point, and for a directory whose parent is not writable. */
+  private static boolean canRename(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    return Files.notExists(directory)
+        || (parent != null
             && Files.isWritable(parent)
-            && (Files.notExists(target)
-                || Files.getFileStore(target).equals(Files.getFileStore(parent)));
-    return canRename ? target : directory;
+            && Files.getFileStore(directory).equals(Files.getFileStore(parent)));
+  }
+
+  private Path resolveWithSuffix(String suffix) {
+    return isInPlace
+        ? directory.resolve("state" + suffix)
+        : directory.resolveSibling(directory.getFileName() + suffix);
+  }
+
+  private Path createCorruptPath() {
+    return resolveWithSuffix(".corrupt-" + System.currentTimeMillis());
   }
 
   /**
@@ -133,11 +159,13 @@ public final class StoreRepair {
   }
 
   private void replaceStore() throws IOException {
-    Path corruptDirectory =
-        directory.resolveSibling(
-            directory.getFileName() + ".corrupt-" + System.currentTimeMillis());
-    Files.move(directory, corruptDirectory);
-    installReplacement();
+    Path corruptDirectory = createCorruptPath();
+    if (isInPlace) {
+      new InPlaceReplacement(directory).replaceFiles(replacementDirectory, corruptDirectory);
+    } else {
+      Files.move(directory, corruptDirectory);
+      installReplacement();
+    }
     LOGGER.warn(
         "The corrupt state store was moved to {}, which can be deleted once the node is ready",
         corruptDirectory);

@@ -286,6 +286,44 @@ final class StoreRepairTest {
   }
 
   @Test
+  void repairKeepsAStoreThatCannotBeRenamedInItsDirectory() throws IOException {
+    Path link = Files.createSymbolicLink(directory.resolveSibling("link"), directory);
+    Files.createDirectory(directory.resolve("lost+found"));
+    Files.writeString(directory.resolve("CORRUPT"), "checksum mismatch");
+
+    try (RocksDbStateStore store =
+        new StoreRepair(link, SETTINGS, /* hashSeed= */ 0, /* isInPlace= */ true).openStore(link)) {
+      assertRows(store.openPartition(1));
+    }
+
+    assertThat(link).isSymbolicLink();
+    assertThat(parent.toFile().list()).containsExactlyInAnyOrder("link", "state");
+    assertThat(directory.toFile().list()).contains("lost+found").doesNotContain("CORRUPT");
+    assertThat(directory).isDirectoryContaining("glob:**/state.corrupt-*");
+  }
+
+  /** Starts from the files that a crash leaves, with {@code movedName} in the store itself. */
+  @ParameterizedTest
+  @CsvSource({"state.complete, CORRUPT", "state.installing, FORMAT", "state.installing, rocksdb"})
+  void interruptedRepairInPlaceIsCompleted(String replacementName, String movedName)
+      throws IOException {
+    Path replacement = Files.move(directory, parent.resolve(replacementName));
+    replacement =
+        Files.move(replacement, Files.createDirectory(directory).resolve(replacementName));
+    if (Files.exists(replacement.resolve(movedName))) {
+      Files.move(replacement.resolve(movedName), directory.resolve(movedName));
+    } else {
+      Files.writeString(directory.resolve(movedName), "of the old store");
+    }
+
+    try (RocksDbStateStore store = openStore()) {
+      assertRows(store.openPartition(0));
+      assertRows(store.openPartition(1));
+    }
+    assertThat(replacement).doesNotExist();
+  }
+
+  @Test
   void damagedMirrorChangesNoManifest() throws IOException {
     byte[] manifest = Files.readAllBytes(findManifest());
     Path mirror = directory.resolve("MIRROR");

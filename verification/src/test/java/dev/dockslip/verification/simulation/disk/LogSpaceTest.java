@@ -6,7 +6,6 @@ import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import dev.dockslip.storage.log.WriteAheadLog;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.disk.LogProcess.CheckpointRequest;
 import java.io.IOException;
 import java.util.List;
@@ -72,16 +71,21 @@ final class LogSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RUNBOOK-F2", message = "failure after the restart.*No space left")
   void lowerRetentionFreesSpaceOnAFullDisk() throws IOException {
     checkRestartAfterFullDisk(/* addedCapacityBytes= */ 0);
   }
 
   private void checkRestartAfterFullDisk(int addedCapacityBytes) throws IOException {
-    int capacityBytes = 12 * SEGMENT_BYTES;
+    int capacityBytes = 14 * SEGMENT_BYTES;
+    process.store.extendReserve(2 * SEGMENT_BYTES, Long.MAX_VALUE / 2);
     disk.setCapacityBytes(capacityBytes);
     runBusyPartition(ENTRIES_PER_RETENTION);
     assertThat(process.failure).hasMessage("No space left on device");
+    // A supervisor's restart with the same settings must not use up the reserve.
+    openLog();
+    runBusyPartition(ENTRIES_PER_RETENTION);
+    assertThat(process.failure).hasMessage("No space left on device");
+
     disk.losePower();
     disk.setCapacityBytes(capacityBytes + addedCapacityBytes);
 
@@ -92,7 +96,7 @@ final class LogSpaceTest {
     runBusyPartition(ENTRIES_PER_RETENTION);
 
     assertThat(process.failure).as("failure after the restart").isNull();
-    assertThat(disk.getUsedBytes()).isLessThan(capacityBytes - 2L * SEGMENT_BYTES);
+    assertThat(disk.getUsedBytes()).isLessThan(capacityBytes - 4L * SEGMENT_BYTES);
   }
 
   @Test
