@@ -15,6 +15,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.server.Step.Action;
+import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -188,6 +189,25 @@ class StalledClientTest {
             .formatted(path, SHORT_HEADERS));
 
     assertOtherClientsAreServed();
+  }
+
+  /** The JDK's selector, which systems without epoll use, returns all ready sockets at once. */
+  @Test
+  void survivesUnfinishedHeadersWithoutEpoll(@TempDir Path directory) throws Exception {
+    try (var other =
+        new ScriptedCluster(
+            LocalCluster.builder(directory)
+                .nodeCount(1)
+                .jvmOptions(List.of("-Dio.netty.transport.noNative=true")),
+            Map.of())) {
+      leader = other.findLeader(LARGE_KEY);
+
+      sendOnNewSockets("GET /v1/cluster HTTP/1.1\r\n" + SHORT_HEADERS);
+
+      assertThat(getHttpStatus("/metrics")).isEqualTo(200);
+      assertThat(other.runScript(LARGE_KEY, Action.RECORD.with("served"))).contains("served");
+      assertThat(leader.getLogFile()).content(UTF_8).doesNotContainPattern("OutOf\\w*MemoryError");
+    }
   }
 
   /** Pauses the node meanwhile, so that it finds all sockets readable at once. */

@@ -12,19 +12,30 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body that is compressed, or is JSON in another charset than UTF-8. */
 final class EncodedBody {
+  private static final int CHUNK_LENGTH = 16 << 10;
+  private static final int SLICE_CHUNK_COUNT = 16;
+
   private final @Nullable String coding;
   private final Charset charset;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+
+  /** Null until the first slice. */
+  private @Nullable InputStream content;
+
+  /** Reads {@link #content}, unless that is UTF-8. */
+  private @Nullable Reader text;
 
   private EncodedBody(@Nullable String coding, Charset charset) {
     this.coding = coding;
@@ -58,39 +69,54 @@ final class EncodedBody {
   }
 
   /**
-   * Passes the decoded body to {@code receiver} in small chunks, so that it can end the decoding at
-   * its limit by throwing.
+   * Passes the next slice of the decoded body to {@code receiver} in small chunks, so that it can
+   * end the decoding at its limit by throwing. Returns whether the body has ended.
    */
-  void decodeBody(Consumer<ByteBuf> receiver) {
-    OutputStream output =
-        new OutputStream() {
-          @Override
-          public void write(int value) {
-            write(new byte[] {(byte) value}, 0, 1);
-          }
-
-          @Override
-          public void write(byte[] chunk, int offset, int length) {
-            receiver.accept(Unpooled.wrappedBuffer(chunk, offset, length));
-          }
-        };
-    try (InputStream input =
-        coding == null
-            ? new ByteArrayInputStream(bytes.toByteArray())
-            : ContentCodings.openContent(coding, bytes.toByteArray())) {
-      if (charset.equals(UTF_8)) {
-        input.transferTo(output);
-      } else {
-        Writer writer = new OutputStreamWriter(output, UTF_8.newEncoder());
-        new InputStreamReader(input, charset.newDecoder()).transferTo(writer);
-        writer.flush();
+  boolean decodeSlice(Consumer<ByteBuf> receiver) {
+    try {
+      if (content == null) {
+        content =
+            coding == null
+                ? new ByteArrayInputStream(bytes.toByteArray())
+                : ContentCodings.openContent(coding, bytes.toByteArray());
+        text = charset.equals(UTF_8) ? null : new InputStreamReader(content, charset.newDecoder());
       }
+      for (int count = 0; count < SLICE_CHUNK_COUNT; count++) {
+        byte[] chunk = text == null ? content.readNBytes(CHUNK_LENGTH) : readUtf8Chunk(text);
+        if (chunk.length == 0) {
+          return true;
+        }
+        receiver.accept(Unpooled.wrappedBuffer(chunk));
+      }
+      return false;
     } catch (IOException exception) {
       throw new IllegalArgumentException(
           "the body does not have its declared coding (%s) and charset (%s): %s"
               .formatted(coding == null ? "none" : coding, charset, exception),
           exception);
     }
+  }
+
+  /** Frees the inflater's native memory. */
+  void close() {
+    try {
+      if (content != null) {
+        content.close();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** A chunk does not end within a surrogate pair. */
+  private static byte[] readUtf8Chunk(Reader reader) throws IOException {
+    char[] characters = new char[CHUNK_LENGTH + 1];
+    int length = Math.max(0, reader.read(characters, 0, CHUNK_LENGTH));
+    if (length > 0 && Character.isHighSurrogate(characters[length - 1])) {
+      length += Math.max(0, reader.read(characters, length, 1));
+    }
+    ByteBuffer encoded = UTF_8.newEncoder().encode(CharBuffer.wrap(characters, 0, length));
+    return Arrays.copyOf(encoded.array(), encoded.limit());
   }
 
   private static Charset findCharset(ApiRequest request) {

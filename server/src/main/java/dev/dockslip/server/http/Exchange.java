@@ -54,8 +54,10 @@ final class Exchange {
   /** The handler of a complete body, until the response. */
   private @Nullable BodyHandler finishedBody;
 
-  /** Null unless the body is still arriving, and has to be decoded. */
+  /** Null unless the body has yet to be decoded. */
   private @Nullable EncodedBody encodedBody;
+
+  private boolean isDecoding;
 
   private @Nullable ApiResponse response;
 
@@ -107,18 +109,9 @@ final class Exchange {
     }
     try {
       EncodedBody encoded = encodedBody;
-      Consumer<ByteBuf> parser = chunk -> parseChunk(chunk, handler);
-      acceptChunk(content.content(), encoded == null ? parser : encoded::addChunk);
-      if (encoded != null && content instanceof LastHttpContent) {
-        // The limit applies to the decoded body too.
-        encodedBody = null;
-        bodyBytes = 0;
-        encoded.decodeBody(chunk -> acceptChunk(chunk, parser));
-      }
-      if (content instanceof LastHttpContent) {
-        handler.finishBody(() -> bodyHandler == null ? 0 : sequencer.getNanosSinceLastStart());
-        finishedBody = handler;
-      }
+      acceptChunk(
+          content.content(),
+          encoded == null ? chunk -> parseChunk(chunk, handler) : encoded::addChunk);
     } catch (RuntimeException exception) {
       failRequest(exception);
       return;
@@ -126,7 +119,45 @@ final class Exchange {
     if (content instanceof LastHttpContent) {
       memory.finishUpload();
       objectMemory.finishUpload();
-      sequencer.addRequest(this);
+      // The limit applies to the decoded body too.
+      bodyBytes = 0;
+      isDecoding = true;
+      decodeSlice();
+    }
+  }
+
+  /** Returns whether the body has arrived, and awaits further calls of {@link #decodeSlice}. */
+  boolean isDecoding() {
+    return isDecoding;
+  }
+
+  /** Decodes a slice of the body, if it needs that, and queues the request after the last. */
+  void decodeSlice() {
+    if (!isDecoding) {
+      return;
+    }
+    BodyHandler handler = requireNonNull(bodyHandler);
+    try {
+      if (encodedBody != null
+          && !encodedBody.decodeSlice(
+              decoded -> acceptChunk(decoded, chunk -> parseChunk(chunk, handler)))) {
+        return;
+      }
+      endDecoding();
+      handler.finishBody(() -> bodyHandler == null ? 0 : sequencer.getNanosSinceLastStart());
+      finishedBody = handler;
+    } catch (RuntimeException exception) {
+      failRequest(exception);
+      return;
+    }
+    sequencer.addRequest(this);
+  }
+
+  private void endDecoding() {
+    isDecoding = false;
+    if (encodedBody != null) {
+      encodedBody.close();
+      encodedBody = null;
     }
   }
 
@@ -303,7 +334,7 @@ final class Exchange {
       finishedBody = null;
     }
     bodyHandler = null;
-    encodedBody = null;
+    endDecoding();
     response =
         reserveResponse(
             failure == null ? requireNonNull(result) : Problem.fromFailure(failure).toResponse());

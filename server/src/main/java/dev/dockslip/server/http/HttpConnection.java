@@ -55,6 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final BufferBudget.Transfer objectUpload;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
   private final RequestSequencer sequencer;
+  private final DecodingQueue decodingQueue;
 
   /** The exchange whose body is arriving. */
   private @Nullable Exchange incoming;
@@ -71,7 +72,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Runnable stopEventStream;
 
   HttpConnection(
-      Channel channel, RouteTable routes, BufferBudget budget, BufferBudget objectBudget) {
+      Channel channel,
+      RouteTable routes,
+      BufferBudget budget,
+      BufferBudget objectBudget,
+      DecodingQueue decodingQueue) {
+    this.decodingQueue = decodingQueue;
     this.channel = channel;
     this.routes = routes;
     this.budget = budget;
@@ -87,6 +93,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (message instanceof HttpRequest) {
+      // A pipelined request from the same read must not pass the previous one.
+      while (isDecoding()) {
+        exchanges.getLast().decodeSlice();
+      }
+      if (isFinished) {
+        return;
+      }
       incoming =
           new Exchange(
               new RequestMemory(budget, upload),
@@ -111,8 +124,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         hasLastRequest = !exchange.isKeepAlive();
       }
       exchange.addContent(content);
+      if (exchange.isDecoding()) {
+        decodingQueue.addDecoder(() -> continueDecoding(exchange), channel.eventLoop());
+      }
     }
     writeResponses();
+  }
+
+  private boolean continueDecoding(Exchange exchange) {
+    if (isFinished && exchange.isDecoding()) {
+      exchange.abortRequest("the connection is closing");
+    }
+    exchange.decodeSlice();
+    updateReading();
+    return !exchange.isDecoding();
+  }
+
+  private boolean isDecoding() {
+    return !exchanges.isEmpty() && exchanges.getLast().isDecoding();
   }
 
   @Override
@@ -245,7 +274,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Stops reading from a client that sends faster than it is answered, or than it reads. */
   private void updateReading() {
-    channel.config().setAutoRead(channel.isWritable() && exchanges.size() < MAX_PIPELINED_COUNT);
+    channel
+        .config()
+        .setAutoRead(
+            channel.isWritable() && exchanges.size() < MAX_PIPELINED_COUNT && !isDecoding());
   }
 
   private static void setContentHeaders(HttpResponse response, String contentType) {

@@ -46,6 +46,7 @@ public final class HttpServer implements AutoCloseable {
               Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT_BYTE),
           System::nanoTime);
 
+  private final DecodingQueue decodingQueue = new DecodingQueue();
   private final NettyNetwork.Acceptor listener;
 
   /** Listens on {@code address}. */
@@ -78,6 +79,6 @@ public final class HttpServer implements AutoCloseable {
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setMaxChunkSize(MAX_CHUNK_BYTES),
                 headBudget.openTransfer(channel)),
-            new HttpConnection(channel, routes, budget, objectBudget));
+            new HttpConnection(channel, routes, budget, objectBudget, decodingQueue));
   }
 }

@@ -10,6 +10,8 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +63,7 @@ class HttpConnectionTest {
                   .acceptBody(MAX_BODY_BYTES, Json.MEDIA_TYPE)
                   .handleChunks(_ -> new DeferredHandler())),
           new LoopbackAuthorizer());
+  private final DecodingQueue decodingQueue = new DecodingQueue();
   private final EmbeddedChannel channel = openChannel();
 
   @ParameterizedTest
@@ -337,7 +341,9 @@ class HttpConnectionTest {
     BufferBudget smallBudget = new BufferBudget(1 << 20, nanoTime::get);
     EmbeddedChannel target =
         new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
-    target.pipeline().addLast(new HttpConnection(target, routes, smallBudget, objectBudget));
+    target
+        .pipeline()
+        .addLast(new HttpConnection(target, routes, smallBudget, objectBudget, decodingQueue));
     sendText(target, createHead("POST /deferred", "") + createHead("GET /x", "").repeat(3000));
 
     pendingResponses.getFirst().complete(ApiResponse.ofJson(List.of()));
@@ -436,10 +442,67 @@ class HttpConnectionTest {
     assertThat(channel.isOpen()).isFalse();
   }
 
+  @Test
+  void otherConnectionIsAnsweredWhileALargeCompressedBodyIsDecoded() throws IOException {
+    channel.pipeline().fireChannelRead(createCompressedRequest());
+
+    assertThat(pendingResponses).as("started requests").isEmpty();
+    assertThat(sendText(openChannel(), createHead("GET /echo/a", ""))).startsWith("HTTP/1.1 200");
+
+    decodeBodies();
+    assertThat(pendingResponses).hasSize(1);
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void pipelinedRequestDoesNotPassABodyThatIsDecoded() throws IOException {
+    channel.pipeline().fireChannelRead(createCompressedRequest());
+    assertThat(sendText(channel, createHead("GET /deferred", ""))).isEmpty();
+    decodeBodies();
+
+    assertThat(pendingResponses).as("started requests").hasSize(1);
+    pendingResponses.getFirst().complete(ApiResponse.ofJson("first"));
+    assertThat(sendText(channel, "")).contains("first");
+    assertThat(pendingResponses).hasSize(2);
+  }
+
+  @Test
+  void bodyOfAClosedConnectionIsNotDecodedFurther() throws IOException {
+    EmbeddedChannel closed = openChannel();
+    channel.pipeline().fireChannelRead(createCompressedRequest());
+    closed.pipeline().fireChannelRead(createCompressedRequest());
+
+    closed.close();
+    decodeBodies();
+
+    assertThat(pendingResponses).hasSize(1);
+    assertThat(budget.ensureCapacity(122 << 20, Long.MAX_VALUE)).isTrue();
+  }
+
+  private void decodeBodies() {
+    for (int count = 0; count < 100; count++) {
+      channel.runPendingTasks();
+    }
+  }
+
+  /** Its body has 4 MiB. */
+  private static ByteBuf createCompressedRequest() throws IOException {
+    var body = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(body)) {
+      output.write(new byte[4 << 20]);
+    }
+    String headers =
+        JSON_BODY + "Content-Encoding: gzip\r\nContent-Length: " + body.size() + "\r\n";
+    return Unpooled.wrappedBuffer(
+        createHead("POST /deferred", headers).getBytes(UTF_8), body.toByteArray());
+  }
+
   private EmbeddedChannel openChannel() {
     EmbeddedChannel opened =
         new EmbeddedChannel(new HttpResponseEncoder(), new HttpRequestDecoder());
-    opened.pipeline().addLast(new HttpConnection(opened, routes, budget, objectBudget));
+    opened
+        .pipeline()
+        .addLast(new HttpConnection(opened, routes, budget, objectBudget, decodingQueue));
     return opened;
   }
 
