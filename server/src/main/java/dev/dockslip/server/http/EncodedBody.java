@@ -17,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +115,7 @@ final class EncodedBody {
       length += Math.max(0, reader.read(characters, length, 1));
     }
     ByteBuffer encoded = UTF_8.newEncoder().encode(CharBuffer.wrap(characters, 0, length));
-    return Arrays.copyOf(encoded.array(), encoded.limit());
+    return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(encoded));
   }
 
   private static Charset findCharset(ApiRequest request) {
