@@ -18,6 +18,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.raft.Timeouts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -93,7 +94,8 @@ public final class KeyErasures {
     this.deadLetters = deadLetters;
     this.idempotencyKeys = idempotencyKeys;
     this.erasedInputs = erasedInputs;
-    nextStepNanos = context.clock().getNanoTime();
+    // An earlier leader serves emits for as long as it holds its lease.
+    nextStepNanos = context.clock().getNanoTime() + Timeouts.MAX_LEASE_DELAY;
     appliedRequests =
         new LinkedHashSet<>(ErasureRequest.listStored(journal, /* isApplied= */ true));
     waitingRequests.addAll(ErasureRequest.listStored(journal, /* isApplied= */ false));

@@ -28,8 +28,9 @@ public final class KeyTypePurge {
     DELETE_KEYS,
     DELETE_DEAD_LETTERS;
 
-    PurgeCursor createCursor() {
-      return PurgeCursor.create(Long.MAX_VALUE, PHASES.indexOf(this));
+    /** {@code bound} is a record index, or in the last phase that of the dead letters. */
+    PurgeCursor createCursor(long bound) {
+      return PurgeCursor.create(bound, PHASES.indexOf(this));
     }
   }
 
@@ -68,7 +69,7 @@ public final class KeyTypePurge {
   @Nullable PurgeCursor purgeKeyType(String keyType, @Nullable PurgeCursor cursor, PurgePage page) {
     RequestException.validate(() -> Limits.checkKey("keyType", keyType));
     if (cursor == null) {
-      return Phase.STOP_CALLS.createCursor();
+      return Phase.STOP_CALLS.createCursor(context.journal().estimateOpenIndex());
     }
     if (cursor.state() < 0 || cursor.state() >= PHASES.size()) {
       throw new RequestException(
@@ -90,7 +91,9 @@ public final class KeyTypePurge {
     PurgePage.Slice slice = page.readRows(Table.CALL, cursor.position());
     boolean hasCalls = false;
     for (PurgePage.Row row : slice.rows()) {
-      if (StoredCall.readFrom(new ByteReader(row.value())).keyId().getKeyType().equals(keyType)) {
+      KeyId keyId = StoredCall.readFrom(new ByteReader(row.value())).keyId();
+      if (keyId.getKeyType().equals(keyType)) {
+        checkNotCreatedSince(keyId, cursor);
         calls.timeouts().stopAttempts(row.key());
         hasCalls = true;
       }
@@ -101,7 +104,7 @@ public final class KeyTypePurge {
       return cursor;
     }
     return slice.nextPosition() == null
-        ? nextPhase.createCursor()
+        ? nextPhase.createCursor(cursor.bound())
         : cursor.withPosition(slice.nextPosition());
   }
 
@@ -113,9 +116,10 @@ public final class KeyTypePurge {
       if (keyId == null || !keyId.getKeyType().equals(keyType)) {
         continue;
       }
+      checkNotCreatedSince(keyId, cursor);
       if (calls.queries().hasQueuedCall(keyId)) {
         // Since the first phases, a leader whose version has the type has run the key.
-        return Phase.STOP_CALLS.createCursor();
+        return Phase.STOP_CALLS.createCursor(cursor.bound());
       }
       if (page.isFull() || !deleteKey(keyId, page)) {
         return cursor;
@@ -123,13 +127,24 @@ public final class KeyTypePurge {
     }
 
     return rowKeys.nextPosition() == 0
-        ? Phase.DELETE_DEAD_LETTERS.createCursor()
+        ? Phase.DELETE_DEAD_LETTERS.createCursor(deadLetters.createPurgeCursor().bound())
         : cursor.withPosition(
             new ByteWriter()
                 .writeInt(0)
                 .writeLong(leaderStartNanos)
                 .writeInt((int) rowKeys.nextPosition())
                 .toByteArray());
+  }
+
+  /** Without its type, a late message can create a key, but no handler gives that any data. */
+  private void checkNotCreatedSince(KeyId keyId, PurgeCursor cursor) {
+    KeyRow row = keys.load(keyId);
+    if (row.firstRecordIndex > cursor.bound() && !row.data.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "key %s was created after the purge had started, by a version that has its type; start a new purge"
+              .formatted(keyId));
+    }
   }
 
   /**

@@ -214,7 +214,11 @@ public final class Subscriptions {
     }
   }
 
-  /** Emits are read only once committed, so the answer needs no further commit. */
+  /** Committed emits need no further commit, unless a later leader may have erased their key. */
+  private void sendEmits(Caller caller, Response response) {
+    context.host().respondUnderLease(caller, response, context.journal()::afterCommit);
+  }
+
   private void answerOnArrival(
       Caller caller, Request request, KeyReadReserve reserve, IntFunction<Response> reader) {
     if (context.host().getResponseMemory().isHalfExhausted()) {
@@ -222,7 +226,7 @@ public final class Subscriptions {
       reserve.answerRead(
           caller, request, () -> reader.apply(ReadResponses.MAX_SMALL_RESPONSE_BYTES));
     } else {
-      context.host().respond(caller, reader.apply(MAX_FETCH_BYTES));
+      sendEmits(caller, reader.apply(MAX_FETCH_BYTES));
     }
   }
 
@@ -233,7 +237,7 @@ public final class Subscriptions {
   private void answerAfterWait(Caller caller, IntFunction<Response> reader) {
     try {
       context.checkUnsentResponses(/* isRead= */ false);
-      context.host().respond(caller, reader.apply(MAX_FETCH_BYTES));
+      sendEmits(caller, reader.apply(MAX_FETCH_BYTES));
     } catch (RequestException exception) {
       context.host().respond(caller, exception.toFailure());
     }

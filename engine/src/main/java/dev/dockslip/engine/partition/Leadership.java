@@ -33,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -173,6 +174,25 @@ final class Leadership implements LeaderHost {
 
   @Override
   public Runnable prepareResponse(Caller caller, Response response) {
+    Runnable sender = createSender(caller, response);
+    return () -> engine.runOnLoop(sender);
+  }
+
+  @Override
+  public void respondUnderLease(Caller caller, Response response, Consumer<Runnable> fallback) {
+    Runnable sender = createSender(caller, response);
+    engine.runOnLoop(
+        () -> {
+          if (hasLease()) {
+            sender.run();
+          } else {
+            post(() -> fallback.accept(() -> engine.runOnLoop(sender)));
+          }
+        });
+  }
+
+  /** Encodes {@code response}, and returns the action that sends it on the event loop. */
+  private Runnable createSender(Caller caller, Response response) {
     if (response instanceof Response.Failure failure) {
       services.metrics().countRefusal(failure.code());
     }
@@ -180,15 +200,13 @@ final class Leadership implements LeaderHost {
     if (responseMemory.isExhausted()
         && ReadResponses.containsType(response.getClass())
         && !ReadResponses.isSmallKeyRead(response, frame.length)) {
-      return prepareResponse(caller, ReadResponses.createRefusal(frame.length));
+      return createSender(caller, ReadResponses.createRefusal(frame.length));
     }
     responseMemory.addBytes(frame.length);
-    return () ->
-        engine.runOnLoop(
-            () -> {
-              responseMemory.releaseBytes(frame.length);
-              caller.session().sendFrame(frame);
-            });
+    return () -> {
+      responseMemory.releaseBytes(frame.length);
+      caller.session().sendFrame(frame);
+    };
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,14 @@ public interface LeaderHost extends CallOwner {
   /** Sends {@code response} at once. Most answers must wait for a commit instead. */
   default void respond(Caller caller, Response response) {
     prepareResponse(caller, response).run();
+  }
+
+  /**
+   * Sends {@code response} at once if no later leader can have committed. Otherwise {@code
+   * fallback} gets the action that sends it, in a later round.
+   */
+  default void respondUnderLease(Caller caller, Response response, Consumer<Runnable> fallback) {
+    respond(caller, response);
   }
 
   /** Encodes {@code response}, and returns the action that sends it. */

@@ -2,7 +2,11 @@ package dev.dockslip.engine.timer;
 
 import dev.dockslip.engine.input.Session;
 import dev.dockslip.engine.input.SharedReports;
+import dev.dockslip.engine.processor.Caller;
+import dev.dockslip.engine.processor.LeaderHost;
+import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import java.util.ArrayDeque;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +82,18 @@ final class KnownClient {
     session = newSession;
     queries.clear();
     isIdle = false;
+  }
+
+  /** Sends {@code query} on each open connection, since any may be the client's current one. */
+  void sendQuery(LeaderHost host, Response.InputQuery query) {
+    if (session != null) {
+      host.respond(new Caller(session, Frame.NOTIFICATION_ID), query);
+    }
+    for (Session replaced : replacedSessions) {
+      if (replaced.isOpen()) {
+        host.respond(new Caller(replaced, Frame.NOTIFICATION_ID), query);
+      }
+    }
   }
 
   void replaceClosedSession() {

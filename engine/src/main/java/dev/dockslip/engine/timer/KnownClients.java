@@ -15,7 +15,6 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.message.BufferedKey;
 import dev.dockslip.protocol.message.ErrorCode;
-import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
@@ -340,6 +339,11 @@ public final class KnownClients {
       KnownClient client = clients.next();
       adoptSharedReport(client);
       if (updateSilence(client, handledNanos)) {
+        // It may await only a shared query. The answer to this one registers it again.
+        client.sendQuery(
+            context.host(),
+            new Response.InputQuery(
+                context.partition(), clock.getNanoTime(), graceMillis, List.of()));
         clients.remove();
         context.journal().delete(createRowKey(client.id));
       }
@@ -453,12 +457,9 @@ public final class KnownClients {
     if (reports != null) {
       reports.recordQuery(nowNanos);
     }
-    context
-        .host()
-        .respond(
-            new Caller(session, Frame.NOTIFICATION_ID),
-            new Response.InputQuery(
-                context.partition(), client.queryNanos, graceMillis, keyHashes));
+    client.sendQuery(
+        context.host(),
+        new Response.InputQuery(context.partition(), client.queryNanos, graceMillis, keyHashes));
   }
 
   /** Senders that the partition does not know retry for about as long as they were kept waiting. */
