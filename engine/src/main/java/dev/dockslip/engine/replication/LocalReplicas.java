@@ -50,6 +50,11 @@ final class LocalReplicas {
   /** Opens the replicas of the stored placement, which blocks, and finishes earlier deletions. */
   void openStoredReplicas() {
     StateStore stateStore = host.environment.stateStore();
+    stateStore.preparePartitions(
+        host.placement.listGroups().stream()
+            .filter(group -> group.replicas().contains(host.nodeId))
+            .map(Placement.Partition::id)
+            .toList());
     for (Placement.Partition group : host.placement.listGroups()) {
       boolean isReplica = group.replicas().contains(host.nodeId);
       if (getLog(group.id()).getLastIndex() > 0

@@ -255,9 +255,12 @@ public final class KnownClients {
       long elapsedNanos = clock.getNanoTime() - client.queryNanos;
       boolean isPipelined = !client.queries.isEmpty();
       boolean isHeartbeatDue = elapsedNanos >= HEARTBEAT_NANOS;
+      // The client drops the query of a partition that has moved, and a late answer registers it
+      // only with the partition that has asked.
+      boolean lacksOwnQuery = !isPipelined || client.queries.getLast().isShared();
       boolean mayAsk =
           isPipelined
-              ? isHeartbeatDue && !client.isSilent
+              ? isHeartbeatDue && (lacksOwnQuery || !client.isSilent)
               : isHeartbeatDue
                   || elapsedNanos >= (client.isIdle ? idleSpacingNanos : activeSpacingNanos);
       if (session == null || !mayAsk) {
@@ -265,7 +268,7 @@ public final class KnownClients {
       }
       Set<KeyLookup> lookups = listUnaskedLookups(client);
       boolean isBehind = client.acceptedTime < requestedTime && !client.isLagging;
-      boolean needsAnswer = !lookups.isEmpty() || isBehind || (!isPipelined && isHeartbeatDue);
+      boolean needsAnswer = !lookups.isEmpty() || isBehind || (lacksOwnQuery && isHeartbeatDue);
       if (needsAnswer && (isPipelined || !joinSharedQuery(client))) {
         sendQuery(client, session, client.isLagging || isPipelined ? lookups : Set.of());
       }
@@ -339,11 +342,6 @@ public final class KnownClients {
       KnownClient client = clients.next();
       adoptSharedReport(client);
       if (updateSilence(client, handledNanos)) {
-        // It may await only a shared query. The answer to this one registers it again.
-        client.sendQuery(
-            context.host(),
-            new Response.InputQuery(
-                context.partition(), clock.getNanoTime(), graceMillis, List.of()));
         clients.remove();
         context.journal().delete(createRowKey(client.id));
       }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -91,14 +93,44 @@ final class Generation {
     database.rowIndexBudget.addIndex();
   }
 
-  /** Creates an empty generation with one reference. */
-  static Generation create(Database database, int partition, long number) {
-    byte[] name = (partition + "-" + number + "-" + database.hashSeed).getBytes(UTF_8);
-    ColumnFamilyHandle columnFamily =
-        database.call(
-            "create a partition", db -> db.createColumnFamily(database.describeColumnFamily(name)));
+  /**
+   * Creates empty generations with one reference each, and numbers from {@code firstNumber} on.
+   * Each call that adds or drops column families rewrites the options of all of them.
+   */
+  static List<Generation> createAll(Database database, List<Integer> partitions, long firstNumber) {
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (int partition : partitions) {
+      String name = partition + "-" + (firstNumber + descriptors.size()) + "-" + database.hashSeed;
+      descriptors.add(database.describeColumnFamily(name.getBytes(UTF_8)));
+    }
+    List<ColumnFamilyHandle> columnFamilies =
+        database.call("create a partition", db -> db.createColumnFamilies(descriptors));
     database.pollSchedule.recordActivity();
-    return open(database, columnFamily);
+    return columnFamilies.stream().map(columnFamily -> open(database, columnFamily)).toList();
+  }
+
+  /** Releases a reference to each of {@code generations}, and deletes the unused ones together. */
+  static void releaseAll(Database database, List<Generation> generations) {
+    List<Generation> unused = new ArrayList<>(0);
+    for (Generation generation : generations) {
+      if (generation.referenceCount.decrementAndGet() == 0) {
+        database.rowIndexBudget.removeIndex();
+        unused.add(generation);
+      }
+    }
+    if (!unused.isEmpty()) {
+      database.runCleanup(
+          "delete replaced rows",
+          db -> {
+            db.dropColumnFamilies(
+                unused.stream().map(generation -> generation.columnFamily).toList());
+            unused.forEach(generation -> generation.columnFamily.close());
+            database.updateManifestMirror();
+            for (Generation generation : unused) {
+              generation.pointRows.deleteFiles();
+            }
+          });
+    }
   }
 
   /** Returns the generation in an existing column family, with one reference. */
@@ -162,17 +194,7 @@ final class Generation {
   }
 
   void release() {
-    if (referenceCount.decrementAndGet() == 0) {
-      database.rowIndexBudget.removeIndex();
-      database.runCleanup(
-          "delete replaced rows",
-          db -> {
-            db.dropColumnFamily(columnFamily);
-            columnFamily.close();
-            database.updateManifestMirror();
-            pointRows.deleteFiles();
-          });
-    }
+    releaseAll(database, List.of(this));
   }
 
   byte @Nullable [] get(byte[] key) {

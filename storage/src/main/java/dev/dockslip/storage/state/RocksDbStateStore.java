@@ -1,6 +1,7 @@
 package dev.dockslip.storage.state;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,19 @@ public final class RocksDbStateStore implements StateStore {
   public synchronized PartitionStore openPartition(int partition) {
     return new RocksDbPartitionStore(
         currentGenerations.computeIfAbsent(partition, this::createGeneration));
+  }
+
+  @Override
+  public synchronized void preparePartitions(List<Integer> partitions) {
+    List<Integer> missing =
+        partitions.stream()
+            .filter(partition -> !currentGenerations.containsKey(partition))
+            .toList();
+    if (!missing.isEmpty()) {
+      long firstNumber = lastGenerationNumber + 1;
+      lastGenerationNumber += missing.size();
+      Generation.createAll(database, missing, firstNumber).forEach(this::makeCurrent);
+    }
   }
 
   @Override
@@ -135,14 +149,16 @@ public final class RocksDbStateStore implements StateStore {
             .map(columnFamily -> Generation.open(database, columnFamily))
             .sorted(Comparator.comparingLong(generation -> generation.number))
             .toList();
+    List<Generation> emptyGenerations = new ArrayList<>();
     for (Generation generation : generations) {
       lastGenerationNumber = generation.number;
       if (generation.loadCheckpoint()) {
         makeCurrent(generation);
       } else {
-        generation.release();
+        emptyGenerations.add(generation);
       }
     }
+    Generation.releaseAll(database, emptyGenerations);
     List<Generation> current = List.copyOf(currentGenerations.values());
     current.parallelStream().forEach(Generation::loadPointRows);
     database.run("delete unused segments", _ -> database.segments.deleteUnopenedFiles());
@@ -176,7 +192,7 @@ public final class RocksDbStateStore implements StateStore {
   }
 
   private Generation createGeneration(int partition) {
-    return Generation.create(database, partition, ++lastGenerationNumber);
+    return Generation.createAll(database, List.of(partition), ++lastGenerationNumber).getFirst();
   }
 
   private void makeCurrent(Generation generation) {

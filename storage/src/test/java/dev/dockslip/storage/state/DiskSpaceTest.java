@@ -48,7 +48,7 @@ final class DiskSpaceTest {
   @BeforeEach
   void createPartition() {
     database = openDatabase();
-    Generation.create(database, 0, 1);
+    Generation.createAll(database, List.of(0), 1).getFirst();
     reopenPartition();
   }
 

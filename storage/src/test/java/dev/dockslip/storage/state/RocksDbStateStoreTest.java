@@ -154,7 +154,7 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
     store.close();
     try (Database database = openDatabase()) {
       Path marker = Files.createDirectory(directory.resolve("scratch/INGESTION_FAILED"));
-      Generation generation = Generation.create(database, 0, 1);
+      Generation generation = Generation.createAll(database, List.of(0), 1).getFirst();
       Path absentFile = directory.resolve("absent");
 
       assertThatThrownBy(() -> generation.ingestFiles(List.of(absentFile), Checkpoint.EMPTY))

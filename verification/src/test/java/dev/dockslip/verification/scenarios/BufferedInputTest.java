@@ -102,6 +102,43 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void clientIsStillQueriedWhileItsAbandonedConnectionStaysOpen() {
+    armTimers("idle");
+    RawConnection abandoned = connectToLeader();
+    RawConnection current = connectToLeader();
+    Request registration = new Request.RegisterClient(0, 42, /* isRegistered= */ true);
+    current.exchangeRequest(registration, Response.Done.class);
+    runFor(Duration.ofMillis(100));
+    current.getNotifications().clear();
+
+    abandoned.exchangeRequest(registration, Response.Done.class);
+    runFor(Duration.ofSeconds(1));
+
+    assertThat(current.getNotifications()).hasAtLeastOneElementOfType(Response.InputQuery.class);
+  }
+
+  @Test
+  void idleClientIsKnownToAllPartitionsAgainAfterAPauseOfOverAMinute() {
+    partitionCount = 12;
+    startCluster();
+    SimulatedClient process = new SimulatedClient(cluster, "other");
+    awaitResult(connectClient(process).openProducerAsync(ProducerSettings.anonymous()));
+    runFor(Duration.ofSeconds(3));
+    process.getProcess().pause();
+    runFor(Duration.ofSeconds(70));
+    process.getProcess().resume();
+    runFor(Duration.ofSeconds(5));
+    List<String> keys = createNames("key", 60);
+    setTimers(keys.toArray(String[]::new));
+
+    process.getProcess().pause();
+    runUntilDueTime(MAX_LATENESS);
+
+    assertThat(firingsByKey).hasSameSizeAs(keys);
+    assertThat(firingsByKey.values()).noneMatch(FiredTimer::hasCompleteInputs);
+  }
+
+  @Test
   void timerDoesNotWaitForQueuedDuplicates() {
     armTimers("batched", "single");
     RawConnection connection = connectToLeader();

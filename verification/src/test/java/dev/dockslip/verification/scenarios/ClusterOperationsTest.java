@@ -456,6 +456,38 @@ class ClusterOperationsTest extends SimulatedScenario {
     assertThat(deletedCount).isEqualTo(3_000);
   }
 
+  @Test
+  void repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince() {
+    application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
+    startCluster();
+    Application withParcels = application.build();
+    awaitResult(producer.trySubmit(Submission.of(PARCELS, "old", "event")).orElseThrow());
+    deployWithoutParcels();
+    Request first = new Request.PurgeKeyType(0, "parcel", new byte[0]);
+    byte[] pageToken =
+        connectToLeader().exchangeRequest(first, Response.Purged.class).nextPageToken();
+    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Purged.class);
+    deployVersion(withParcels);
+    awaitResult(producer.trySubmit(Submission.of(PARCELS, "new", "event")).orElseThrow());
+    deployWithoutParcels();
+
+    Response repeated = continuePurge(pageToken);
+
+    assertThat(awaitResult(client.getAdmin().purgeKeyType("parcel")))
+        .as("keys that a new purge deletes")
+        .isEqualTo(1);
+    assertThat(((Response.Failure) repeated).message()).contains("start a new purge");
+  }
+
+  /** Returns the last page, or a refusal. */
+  private Response continuePurge(byte[] pageToken) {
+    Response response =
+        connectToLeader().exchangeRequest(new Request.PurgeKeyType(0, "parcel", pageToken));
+    return response instanceof Response.Purged page && page.nextPageToken().length > 0
+        ? continuePurge(page.nextPageToken())
+        : response;
+  }
+
   private String stopNewestCall() {
     runFor(Duration.ofSeconds(1));
     String callId = services.getCallIds().getLast();
@@ -464,11 +496,14 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   private void deployWithoutParcels() {
-    Application version =
+    deployVersion(
         Application.builder()
             .addKeyType(ITEMS, SimulatedScenario::countAndEmit)
             .addOutput(LOG, SUBSCRIPTION)
-            .build();
+            .build());
+  }
+
+  private void deployVersion(Application version) {
     for (SimulatedNode node : cluster.getNodes()) {
       node.setApplication(version);
       node.kill();
