@@ -472,7 +472,7 @@ class HttpConnectionTest {
     channel.pipeline().fireChannelRead(createCompressedRequest());
     closed.pipeline().fireChannelRead(createCompressedRequest());
 
-    closed.close();
+    var _ = closed.close();
     decodeBodies();
 
     assertThat(pendingResponses).hasSize(1);
