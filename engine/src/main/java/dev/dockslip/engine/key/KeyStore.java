@@ -162,6 +162,16 @@ public final class KeyStore {
         invocation);
   }
 
+  /**
+   * Returns whether an input that is appended now would fire the key's first timer ahead of a
+   * queued or buffered input which may cancel it.
+   */
+  public boolean mayHaveInputBeforeDueTimer(KeyRow row) {
+    long dueTime = row.data.getFirstDueTime();
+    return dueTime <= journal.getHeader().time
+        && (clients.getReleaseTime() < dueTime || arrivals.hasInputBefore(row.id, dueTime));
+  }
+
   public void appendToInbox(KeyRow row, long submitTime, long earliestTime, Invocation invocation) {
     long watermark = clients.getWatermark();
     appendToInbox(

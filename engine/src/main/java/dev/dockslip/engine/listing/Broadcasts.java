@@ -41,6 +41,12 @@ public final class Broadcasts implements InputOutcomes {
   /** Each key costs an inbox item, and a run that live input waits for. */
   private static final int PAGE_ROWS_PER_KEY = 4;
 
+  /**
+   * How long after its due time a timer's wait for a lagging sender holds a broadcast. The event
+   * then fires it, as any producer's would. That is well within a request's default timeout.
+   */
+  private static final long MAX_INPUT_WAIT_MILLIS = 10_000;
+
   private final LeaderContext context;
   private final KeyStore keys;
   private final PartitionQuota quota;
@@ -101,14 +107,22 @@ public final class Broadcasts implements InputOutcomes {
             new Trigger.Event(PRODUCER_PREFIX + request.name(), 0, request.payload(), null));
     byte[] nextPosition = page.nextPosition();
     byte[] lastPosition = RowWriter.EMPTY_VALUE;
+    long time = context.journal().getHeader().time;
     int keyCount = 0;
     for (KeyIndex.Row indexRow : page.rows()) {
-      if (keyCount > 0 && context.journal().isEntryFull()) {
+      KeyRow row = keys.load(new KeyId(request.keyType(), indexRow.key()));
+      boolean awaitsInputs =
+          keys.mayHaveInputBeforeDueTimer(row)
+              && time - row.data.getFirstDueTime() < MAX_INPUT_WAIT_MILLIS;
+      if (keyCount > 0 && (awaitsInputs || context.journal().isEntryFull())) {
         nextPosition = indexRow.position();
         break;
       }
-      KeyRow row = keys.load(new KeyId(request.keyType(), indexRow.key()));
-      keys.appendUnqueuedInput(row, invocation);
+      if (awaitsInputs) {
+        throw new RequestException(
+            ErrorCode.OVERLOADED, "a due timer of key " + row.id + " waits for earlier inputs");
+      }
+      keys.appendToInbox(row, time, time, invocation);
       keys.save(row);
       keyCount++;
       lastPosition = indexRow.position();

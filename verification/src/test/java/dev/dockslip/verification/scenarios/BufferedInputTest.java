@@ -139,6 +139,35 @@ class BufferedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void broadcastFromAfterTheDueTimeRunsAfterTheTimer() {
+    armTimers("idle");
+    SimulatedClient process = new SimulatedClient(cluster, "other");
+    awaitResult(connectClient(process).openProducerAsync(ProducerSettings.anonymous()));
+    runUntilDueTime(Duration.ofMillis(-500));
+    process.getProcess().pause();
+    runUntilDueTime(Duration.ofSeconds(1));
+
+    awaitResult(client.getAdmin().broadcastEvent(ITEMS, "late", "cancel"));
+    runUntilDueTime(MAX_LATENESS);
+
+    assertThat(firingsByKey).containsOnlyKeys("idle");
+  }
+
+  @Test
+  void broadcastDoesNotFireATimerAheadOfABufferedCancellation() {
+    armTimers("cancelled");
+    submitWork(6_000);
+    var cancellation = submitEvent("cancelled", "cancel");
+    runUntilDueTime(Duration.ofMillis(500));
+    assertThat(cancellation).isNotDone();
+
+    awaitResult(client.getAdmin().broadcastEvent(ITEMS, "late", "work"));
+    awaitResult(cancellation);
+
+    assertThat(firingsByKey).isEmpty();
+  }
+
+  @Test
   void timerDoesNotWaitForQueuedDuplicates() {
     armTimers("batched", "single");
     RawConnection connection = connectToLeader();
