@@ -50,8 +50,8 @@ final class BufferedKeyIndex {
     }
   }
 
-  void removeInputsBefore(long position) {
-    while (!entries.isEmpty() && entries.element().position < position) {
+  void removeInputsUpTo(long position) {
+    while (!entries.isEmpty() && entries.element().position <= position) {
       Entry entry = entries.remove();
       if (entry.next == null) {
         firstEntriesByHash.remove(entry.key.keyHash());

@@ -2,12 +2,16 @@ package dev.dockslip.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +22,25 @@ final class ClientRegistration {
   /** Long enough for a split or a failover. */
   private static final long REMOVAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A leader that is within reach has usually confirmed a registration by then. */
+  private static final long RELAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A relayed registration can be lost, and keeps the client from being forgotten. */
+  private static final long RELAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final class PartitionState implements Route.Observer {
     final Route route;
     boolean needsRequest = true;
     boolean isRemoved;
 
+    /** Whether a registration has committed. */
+    boolean isConfirmed;
+
+    long nextRelayNanos;
+
     PartitionState(Route route) {
       this.route = route;
+      nextRelayNanos = loop.getNanoTime() + RELAY_DELAY_NANOS;
     }
 
     @Override
@@ -36,22 +52,65 @@ final class ClientRegistration {
     void sendRequestIfNeeded() {
       if (needsRequest && !isRemoved && route.isConnected()) {
         needsRequest = false;
-        var request = new Request.RegisterClient(route.getPartition(), clientId, !isRemoving);
-        route.send(request, response -> handleResponse(request, response));
+        boolean isRemoval = isRemoving;
+        Request.ToPartition request = isRemoval ? null : describeInputs(/* isRelayed= */ false);
+        route.send(
+            request != null
+                ? request
+                : new Request.RegisterClient(route.getPartition(), clientId, !isRemoval),
+            response -> handleResponse(isRemoval, response));
       }
     }
 
-    private void handleResponse(Request.RegisterClient request, Response response) {
+    /** Lets a leader that this client cannot reach learn of the input for it from another node. */
+    void relayIfDue() {
+      if (isConfirmed || isRemoving || loop.getNanoTime() - nextRelayNanos < 0) {
+        return;
+      }
+      Request.RegisterInputs request = describeInputs(/* isRelayed= */ true);
+      if (request == null) {
+        return;
+      }
+      List<NodeLink> links =
+          readyLinks.get().stream().filter(link -> !route.isConnectedBy(link)).toList();
+      if (!links.isEmpty()) {
+        nextRelayNanos = loop.getNanoTime() + RELAY_INTERVAL_NANOS;
+        links.get(loop.getRandom().nextInt(links.size())).send(request, response -> {});
+      }
+    }
+
+    /** Returns null if the client holds no input for the partition, or cannot say so. */
+    private Request.@Nullable RegisterInputs describeInputs(boolean isRelayed) {
+      if (placementSupplier.get().formatVersion() < Request.RegisterInputs.MIN_FORMAT_VERSION) {
+        return null;
+      }
+      InputReport report = reportFactory.apply(route.getPartition());
+      return report.getOldestNanos() == report.reportNanos
+          ? null
+          : new Request.RegisterInputs(
+              route.getPartition(),
+              clientId,
+              report.getOldestNanos(),
+              report.reportNanos,
+              isRelayed);
+    }
+
+    private void handleResponse(boolean isRemoval, Response response) {
       if (response instanceof Response.Failure) {
         needsRequest = true;
-      } else if (!request.isRegistered()) {
+      } else if (isRemoval) {
         isRemoved = true;
         finishRemovalIfDone();
+      } else {
+        isConfirmed = true;
       }
     }
   }
 
   private final ClientLoop loop;
+  private final Supplier<Placement> placementSupplier;
+  private final Supplier<List<NodeLink>> readyLinks;
+  private final IntFunction<InputReport> reportFactory;
   private final Map<Integer, PartitionState> statesByPartition = new LinkedHashMap<>();
 
   /** 0 until the client registers. */
@@ -64,8 +123,17 @@ final class ClientRegistration {
   private long reportEndNanos;
   private boolean isRemoving;
 
-  ClientRegistration(ClientLoop loop, Iterable<Route> routes) {
+  /** {@code reportFactory} returns what the client holds for a partition. */
+  ClientRegistration(
+      ClientLoop loop,
+      Iterable<Route> routes,
+      Supplier<Placement> placementSupplier,
+      Supplier<List<NodeLink>> readyLinks,
+      IntFunction<InputReport> reportFactory) {
     this.loop = loop;
+    this.placementSupplier = placementSupplier;
+    this.readyLinks = readyLinks;
+    this.reportFactory = reportFactory;
     routes.forEach(route -> statesByPartition.put(route.getPartition(), new PartitionState(route)));
   }
 
@@ -79,6 +147,7 @@ final class ClientRegistration {
     if (clientId == 0 && removal == null) {
       clientId = loop.createCommandId();
       for (PartitionState state : statesByPartition.values()) {
+        state.nextRelayNanos = loop.getNanoTime() + RELAY_DELAY_NANOS;
         state.route.addObserver(state);
         state.sendRequestIfNeeded();
       }
@@ -109,11 +178,12 @@ final class ClientRegistration {
     }
   }
 
-  /** Repeats the requests that were refused. */
+  /** Repeats the requests that were refused, and relays those that are unanswered. */
   void onTick() {
     if (clientId != 0) {
       startRemovalIfDue();
       statesByPartition.values().forEach(PartitionState::sendRequestIfNeeded);
+      statesByPartition.values().forEach(PartitionState::relayIfDue);
       finishRemovalIfDone();
     }
   }

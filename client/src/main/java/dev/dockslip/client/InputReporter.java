@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -61,11 +62,18 @@ final class InputReporter {
   InputReporter(
       ClientLoop loop,
       Map<Integer, Route> routesByPartition,
-      Supplier<Placement> placementSupplier) {
+      Supplier<Placement> placementSupplier,
+      Supplier<List<NodeLink>> readyLinks) {
     this.loop = loop;
     this.routesByPartition = routesByPartition;
     this.placementSupplier = placementSupplier;
-    registration = new ClientRegistration(loop, routesByPartition.values());
+    registration =
+        new ClientRegistration(
+            loop,
+            routesByPartition.values(),
+            placementSupplier,
+            readyLinks,
+            this::collectHeldInputs);
     lastRunNanos = loop.getNanoTime();
     retryEndNanos = lastRunNanos;
   }
@@ -204,11 +212,7 @@ final class InputReporter {
     if (!route.isConnectedBy(received.link())) {
       return;
     }
-    // An input that the report misses has a later submit time. One that moves from the staged
-    // inputs to a producer meanwhile is found in one of them.
-    InputReport report = new InputReport(received.query(), received.arrivalNanos());
-    stagedIndex.reportInputs(report, placementSupplier.get());
-    producers.forEach(producer -> producer.reportInputs(report));
+    InputReport report = collectInputs(received.query(), received.arrivalNanos());
     sourceWatermarkNanos.values().forEach(report::addDelayedInputs);
     Delay delay = delaysByPartition.get(partition);
     if (delay != null && report.getOldestNanos() < delay.endNanos()) {
@@ -220,6 +224,24 @@ final class InputReporter {
       report.addSourceTime(Request.ReportInputs.IDLE_SOURCE_TIME);
     }
     registration.sendReport(report.createRequest(registration.getClientId()));
+  }
+
+  private InputReport collectHeldInputs(int partition) {
+    var query =
+        new Response.InputQuery(
+            partition, /* queryNanos= */ 0, /* maxStallMillis= */ Long.MAX_VALUE, List.of());
+    return collectInputs(query, loop.getNanoTime());
+  }
+
+  /**
+   * An input that the report misses has a later submit time. One that moves from the staged inputs
+   * to a producer meanwhile is found in one of them.
+   */
+  private InputReport collectInputs(Response.InputQuery query, long reportNanos) {
+    InputReport report = new InputReport(query, reportNanos);
+    stagedIndex.reportInputs(report, placementSupplier.get());
+    producers.forEach(producer -> producer.reportInputs(report));
+    return report;
   }
 
   private boolean isIdle() {

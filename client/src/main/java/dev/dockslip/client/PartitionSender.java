@@ -1,7 +1,6 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.message.ErrorCode;
-import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -79,6 +78,9 @@ final class PartitionSender implements Route.Observer {
   /** The inputs up to here repeat positions that earlier instances have used on the partition. */
   private final long lastRepeatPosition;
 
+  /** No input up to here will still run, even if its batch is unanswered or unsent. */
+  private long usedPosition;
+
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
   private int inFlightCount;
@@ -130,6 +132,7 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     lastRepeatPosition = inherited == null ? 0 : inherited.lastPosition();
+    usedPosition = lastRepeatPosition;
     window = new SendWindow(route);
     backoff = Backoff.createForOverload(loop.getRandom());
     lastQueryTimeNanos = loop.getNanoTime();
@@ -151,6 +154,7 @@ final class PartitionSender implements Route.Observer {
   void startAfterSplit(PartitionSender parent) {
     state = parent.state == State.OPEN ? State.OPEN : State.UNOPENED;
     hasAcceptedBatch = parent.hasAcceptedBatch;
+    usedPosition = Math.max(usedPosition, parent.usedPosition);
     lastSendTimeNanos = parent.lastSendTimeNanos;
     pipeliningTimeNanos = parent.pipeliningTimeNanos;
     buffer.addQueue(
@@ -203,8 +207,9 @@ final class PartitionSender implements Route.Observer {
     return result;
   }
 
-  void handleCompletions(List<InputResult> results) {
-    ledger.completeInputs(results);
+  void handleCompletions(Response.InputsCompleted notification) {
+    usedPosition = Math.max(usedPosition, notification.findUsedPosition());
+    ledger.completeInputs(notification.results());
     session.onProgress();
   }
 
@@ -242,7 +247,7 @@ final class PartitionSender implements Route.Observer {
   long reportInputs(InputReport report) {
     PendingInput oldest = findOldestUnaccepted();
     long oldestPosition = oldest == null ? Long.MAX_VALUE : oldest.getPosition();
-    keyIndex.removeInputsBefore(oldestPosition);
+    keyIndex.removeInputsUpTo(Math.max(oldestPosition - 1, usedPosition));
     if (oldest == null) {
       return oldestPosition;
     }
@@ -252,7 +257,7 @@ final class PartitionSender implements Route.Observer {
       report.addDelayedInputs(oldest.getSubmitTimeNanos());
     } else {
       if (!report.query.keyHashes().isEmpty()) {
-        keyIndex.addInputs(listUnacceptedAfter(keyIndex.getLastPosition()));
+        keyIndex.addInputs(listUnacceptedAfter(Math.max(keyIndex.getLastPosition(), usedPosition)));
       }
       report.addBufferedInputs(oldest.getSubmitTimeNanos(), keyIndex::findKey);
     }

@@ -92,7 +92,8 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     keyTypes.addAll(metadata.keyTypes());
 
     updateRoutes();
-    inputReporter = new InputReporter(loop, routesByPartition, this::getPlacement);
+    inputReporter =
+        new InputReporter(loop, routesByPartition, this::getPlacement, this::getReadyLinks);
   }
 
   void start() {

@@ -241,7 +241,8 @@ final class ScriptedCluster implements Network {
         return;
       }
       if (frame.message() instanceof Request.Ping
-          || frame.message() instanceof Request.RegisterClient) {
+          || frame.message() instanceof Request.RegisterClient
+          || frame.message() instanceof Request.RegisterInputs) {
         responder.accept(new Response.Done());
       } else if (frame.message() instanceof Request.GetMetadata) {
         responder.accept(node.getMetadata());

@@ -19,6 +19,7 @@ import dev.dockslip.protocol.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class ClientConnections implements ConnectionListener {
   private final RecoveryCoordinator recovery;
   private final Previews previews;
   private final EventLoop eventLoop;
+  private final BiConsumer<Integer, byte[]> peerSender;
   private final CallScheduler callScheduler;
   private final WriteScheduler writeScheduler;
   private final Map<Connection, ClientSession> sessions = new LinkedHashMap<>();
@@ -49,7 +51,9 @@ final class ClientConnections implements ConnectionListener {
       CallScheduler callScheduler,
       Previews previews,
       EventLoop eventLoop,
+      BiConsumer<Integer, byte[]> peerSender,
       int coreCount) {
+    this.peerSender = peerSender;
     writeScheduler = new WriteScheduler(eventLoop, coreCount);
     this.callScheduler = callScheduler;
     this.nodeId = nodeId;
@@ -94,6 +98,10 @@ final class ClientConnections implements ConnectionListener {
         session.recordReport(report, eventLoop.getNanoTime());
       }
       switch (request) {
+        case Request.RegisterInputs registration when registration.isRelayed() -> {
+          relayRegistration(registration, bytes);
+          caller.respond(new Response.Done());
+        }
         case Request.ToPartition partitionRequest -> {
           Response.Failure refusal = DeletionGuard.findRefusal(application.get(), request);
           if (refusal == null) {
@@ -203,5 +211,14 @@ final class ClientConnections implements ConnectionListener {
         partitions.listLeaders(),
         List.copyOf(application.get().keyTypes().keySet()),
         List.copyOf(application.get().outputs().keySet()));
+  }
+
+  private void relayRegistration(Request.RegisterInputs registration, byte[] frame) {
+    Placement placement = partitions.getPlacement();
+    Placement.Partition partition = placement.findPartitionById(registration.partition());
+    if (partition != null
+        && placement.formatVersion() >= Request.RegisterInputs.MIN_FORMAT_VERSION) {
+      partition.replicas().forEach(replicaId -> peerSender.accept(replicaId, frame));
+    }
   }
 }

@@ -199,6 +199,7 @@ public final class Node {
             callScheduler,
             previews,
             environment.eventLoop(),
+            replication::sendToNode,
             environment.workerScheduler().getThreadCount());
     peers =
         new PeerMessages(

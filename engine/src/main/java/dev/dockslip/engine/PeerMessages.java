@@ -48,6 +48,9 @@ record PeerMessages(
           new Caller(new PeerSession(replication, peerId), frame.requestId()),
           request,
           bytes.length);
+    } else if (frame.message() instanceof Request.RegisterInputs registration) {
+      partitions.routeRequest(
+          new Caller(new RelayedSession(), Frame.NOTIFICATION_ID), registration, bytes.length);
     } else if (frame.message() instanceof Response.OutboxReport report) {
       outboxReports.handleReport(report);
     } else if (frame.message() instanceof Response.ShortageReport report) {
@@ -86,6 +89,22 @@ record PeerMessages(
       if (source != null) {
         source.handleOutboxResponse(route, peerId, response);
       }
+    }
+  }
+
+  /** Stands for a client that is connected to another node, and gets no answer from this one. */
+  private record RelayedSession() implements Session {
+    @Override
+    public void sendFrame(byte[] frame) {}
+
+    @Override
+    public boolean isOpen() {
+      return false;
+    }
+
+    @Override
+    public boolean isPeer() {
+      return false;
     }
   }
 

@@ -163,6 +163,11 @@ public final class InputAdmission {
     queuedBytes += byteCount;
   }
 
+  /** See {@link UsedPositionNotices#sendNotices}. */
+  public void notifyUsedPositions(Session session) {
+    UsedPositionNotices.sendNotices(context, producers, queue, session);
+  }
+
   public ErasedInputs getErasedInputs() {
     return erasedInputs;
   }

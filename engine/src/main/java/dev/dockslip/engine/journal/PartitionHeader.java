@@ -48,6 +48,9 @@ public final class PartitionHeader {
   /** No timer hint is earlier than this, so a scan skips the tombstones of fired hints. */
   public long firstHintTime;
 
+  /** From format 5 on, the time up to which hints are still the backlog of an outage, or 0. */
+  public long overdueHintTime;
+
   /** No input that was submitted before this time is still to be admitted. */
   public long inputWatermark;
 
@@ -192,6 +195,7 @@ public final class PartitionHeader {
         header.inheritedLetterCount = reader.readVarint();
       }
       header.expectsMessages = reader.hasRemaining() && reader.readBoolean();
+      header.overdueHintTime = reader.hasRemaining() ? reader.readVarint() : 0;
     }
     return header;
   }
@@ -209,6 +213,7 @@ public final class PartitionHeader {
     skippedInvocationIdCount = parent.lastInvocationId;
     lastCallSequence = parent.lastCallSequence;
     firstHintTime = parent.firstHintTime;
+    overdueHintTime = parent.overdueHintTime;
     inputWatermark = parent.inputWatermark;
     watermarkHoldEndTime = parent.watermarkHoldEndTime;
     expectsMessages = parent.expectsMessages;
@@ -255,11 +260,12 @@ public final class PartitionHeader {
             .writeBoolean(hasBlockedTimerIndex)
             .writeEnum(restore)
             .writeBoolean(hasKeyIndex);
-    if (recordIndexOffset != 0 || expectsMessages) {
+    boolean hasFormat5Fields = expectsMessages || overdueHintTime != 0;
+    if (recordIndexOffset != 0 || hasFormat5Fields) {
       writer.writeVarint(recordIndexOffset).writeVarint(inheritedLetterCount);
     }
-    if (expectsMessages) {
-      writer.writeBoolean(true);
+    if (hasFormat5Fields) {
+      writer.writeBoolean(expectsMessages).writeVarint(overdueHintTime);
     }
     return writer.toByteArray();
   }

@@ -378,6 +378,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+  public boolean isThrottled() {
+    return splits.throttlesRuns();
+  }
+
+  @Override
   public boolean isInputPaced() {
     return partition.isInputPaced();
   }

@@ -590,7 +590,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   }
 
   private boolean mayStartRun() {
-    return !getRows().isFull() && !requireNonNull(splitRole).getSplits().throttlesRuns();
+    return !getRows().isFull() && !requireNonNull(splitRole).getSplits().throttlesObligations();
   }
 
   /** Returns whether another round can take a further step at once. */

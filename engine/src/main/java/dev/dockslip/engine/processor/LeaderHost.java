@@ -154,6 +154,11 @@ public interface LeaderHost extends CallOwner {
 
   BackgroundBudget getBackgroundBudget();
 
+  /** Returns whether only obligations may run, so that the copy of a split catches up. */
+  default boolean isThrottled() {
+    return false;
+  }
+
   /** Returns whether clients are to be slowed, so that a follower catches up. */
   default boolean isInputPaced() {
     return false;

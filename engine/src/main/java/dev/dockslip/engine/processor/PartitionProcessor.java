@@ -314,6 +314,7 @@ public final class PartitionProcessor {
       }
       lostCalls.runStep();
     }
+    scheduler.setObligationsOnly(context.host().isThrottled());
     while (allowsStep() && scheduler.selectStep()) {
       roundStepCount++;
       Execution run = scheduler.runStep();
@@ -367,6 +368,7 @@ public final class PartitionProcessor {
     if (journal.isCongested()) {
       return null;
     }
+    scheduler.setObligationsOnly(context.host().isThrottled());
     return lostCalls.hasWork() ? WorkClass.OBLIGATION : scheduler.findReadyClass();
   }
 

@@ -102,14 +102,15 @@ final class RequestRouter {
             admission.enqueueRequest(caller, request, arrivalNanos, byteCount);
         case Request.RegisterClient registration -> {
           clients.registerClient(caller, registration);
-          if (registration.isRegistered()) {
-            context.host().respond(caller, new Response.Done());
-          } else {
-            context.respondAfterCommit(caller, new Response.Done());
-          }
+          context.respondAfterCommit(caller, new Response.Done());
         }
+        case Request.RegisterInputs registration ->
+            runCommand(caller, () -> clients.registerInputs(caller, registration, arrivalNanos));
         case Request.ReportInputs report -> {
           clients.handleReport(caller, report);
+          if (!report.bufferedKeys().isEmpty()) {
+            admission.notifyUsedPositions(caller.session());
+          }
           context.host().respond(caller, new Response.Done());
         }
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);

@@ -81,6 +81,7 @@ public final class WorkScheduler {
   private final ClassState[] orderedStates = states.clone();
   private final double nanosPerByte;
   private boolean hasPermit;
+  private boolean isObligationsOnly;
   private int obligationWeight;
   private double backgroundShare = 1;
   private boolean isBacklogActive;
@@ -131,6 +132,14 @@ public final class WorkScheduler {
     isBacklogActive &= isBackgroundThrottled();
     turnState = null;
     isInStep = false;
+  }
+
+  /** Stops or resumes all classes but {@link WorkClass#OBLIGATION}. */
+  public void setObligationsOnly(boolean newIsObligationsOnly) {
+    isObligationsOnly = newIsObligationsOnly;
+    if (isObligationsOnly) {
+      turnCostNanos = TURN_NANOS;
+    }
   }
 
   /** Returns whether the backlog has taken a step in this round, or still pays for earlier ones. */
@@ -207,7 +216,9 @@ public final class WorkScheduler {
   }
 
   private boolean mayRun(ClassState state) {
-    return !state.workClass.isBackground() || !isBackgroundThrottled();
+    return isObligationsOnly
+        ? state.workClass == WorkClass.OBLIGATION
+        : !state.workClass.isBackground() || !isBackgroundThrottled();
   }
 
   private int getWeight(WorkClass workClass) {

@@ -42,6 +42,9 @@ final class RangeExport {
    */
   private static final int MAX_THROTTLE_ROW_COUNT = 16;
 
+  /** Obligations that keep all other runs waiting for this long alone exceed the copy's rate. */
+  private static final long MAX_OBLIGATIONS_ONLY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   final Placement.Partition child;
   private final SplitHost host;
   private final Journal journal;
@@ -69,6 +72,10 @@ final class RangeExport {
   /** While the child is behind, the changed rows at which handlers wait. */
   private double maxChangedRowCount;
 
+  /** The last time at which every handler could run. */
+  private long unthrottledNanos;
+
+  private boolean throttlesObligations;
   private boolean isDraining;
   private long drainTimeoutNanos = MIN_DRAIN_NANOS;
 
@@ -84,6 +91,7 @@ final class RangeExport {
     this.lastHash = lastHash;
     sender = new BatchSender(host);
     drainDeadlineNanos = host.getNanoTime();
+    unthrottledNanos = drainDeadlineNanos;
     updateMemoryLimit(host.getPlacement());
     startAttempt();
   }
@@ -116,6 +124,11 @@ final class RangeExport {
         && sender.getWaitNanos() < MAX_THROTTLE_NANOS;
   }
 
+  /** Returns whether due timers and the results of calls must wait with the other runs. */
+  boolean throttlesObligations() {
+    return throttlesObligations && throttlesRuns();
+  }
+
   boolean canScan() {
     return reader != null
         && !isScanPaused
@@ -129,6 +142,10 @@ final class RangeExport {
    */
   boolean advance() {
     sender.retryIfDue();
+    if (!throttlesRuns()) {
+      unthrottledNanos = host.getNanoTime();
+    }
+    throttlesObligations |= host.getNanoTime() - unthrottledNanos > MAX_OBLIGATIONS_ONLY_NANOS;
     if (reader == null && sender.isIdle()) {
       reader = new RangeReader(rows, child.firstHash(), lastHash, host.getLimits());
       journal.setWriteListener(reader);

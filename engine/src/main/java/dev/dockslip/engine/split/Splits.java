@@ -113,9 +113,14 @@ public final class Splits {
     holds.revokeRelease(stream, subscriber);
   }
 
-  /** Returns whether no handler may start now. */
+  /** Returns whether no handler may start now, except for obligations. */
   public boolean throttlesRuns() {
     return export != null && export.throttlesRuns();
+  }
+
+  /** Returns whether obligations must wait too. */
+  public boolean throttlesObligations() {
+    return export != null && export.throttlesObligations();
   }
 
   /** Returns whether {@link #advance} must be called every tick. */

@@ -159,13 +159,37 @@ public final class KnownClients {
 
   public void registerClient(Caller caller, Request.RegisterClient request) {
     if (request.isRegistered()) {
-      KnownClient client = getOrAddClient(request.clientId());
-      client.attachSession(caller.session());
-      client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
+      attachClient(getOrAddClient(request.clientId()), caller);
     } else if (clientsById.remove(request.clientId()) != null) {
       context.journal().delete(createRowKey(request.clientId()));
       hasChanged = true;
     }
+  }
+
+  /** Registers a client, and takes in the input that it has held since before that. */
+  public void registerInputs(Caller caller, Request.RegisterInputs request, long arrivalNanos) {
+    KnownClient client = getOrAddClient(request.clientId());
+    if (!request.isRelayed()) {
+      attachClient(client, caller);
+    } else if (client.isConnected()) {
+      return;
+    } else if (client.isSilent && client.awaitedNanos != null) {
+      // The client is alive, and is not to be forgotten while it holds the input.
+      long silenceNanos = TimeUnit.MILLISECONDS.toNanos(graceMillis + MAX_UNSTORED_WAIT_MILLIS);
+      client.awaitedNanos = Math.max(client.awaitedNanos, arrivalNanos - silenceNanos);
+      client.earlierSilentMillis = 0;
+    }
+    long sendNanos =
+        caller.session().getClientClock().getLatestNanos(request.sendNanos(), arrivalNanos);
+    long ageNanos = Math.max(0, request.sendNanos() - request.oldestNanos());
+    client.acceptedTime = Math.min(client.acceptedTime, clock.getTimeAt(sendNanos - ageNanos));
+    lowerBounds(client);
+    hasChanged = true;
+  }
+
+  private void attachClient(KnownClient client, Caller caller) {
+    client.attachSession(caller.session());
+    client.queryNanos = clock.getNanoTime() - HEARTBEAT_NANOS;
   }
 
   /** Takes the answer to a query. It also registers a client that was silent for too long. */

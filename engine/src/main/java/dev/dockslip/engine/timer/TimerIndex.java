@@ -4,6 +4,7 @@ import dev.dockslip.engine.compat.BlockedTimerBackfill;
 import dev.dockslip.engine.invocation.KeyData;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyLoader;
@@ -11,6 +12,7 @@ import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import java.util.ArrayDeque;
@@ -28,11 +30,11 @@ import org.jspecify.annotations.Nullable;
  * busy when its timer is due moves to {@link Table#BLOCKED_TIMER} until it is idle again.
  *
  * <p>Two cursors read the hints. One covers those that were overdue at the end of the latest
- * outage, and the other all later ones, so that a backlog does not delay timers that are due now.
- * Each page of hints waits for a {@link KeyLookup}. The hint of a key that has earlier input in a
- * client stays in place, and a third cursor returns to it, so that waiting writes nothing. A fourth
- * returns to a key whose turn has ended before its due timers did, without asking the clients
- * again.
+ * outage, and the other all later ones, so that a backlog does not delay timers that are due now. A
+ * prompt change of leader is no such outage. Each page of hints waits for a {@link KeyLookup}. The
+ * hint of a key that has earlier input in a client stays in place, and a third cursor returns to
+ * it, so that waiting writes nothing. A fourth returns to a key whose turn has ended before its due
+ * timers did, without asking the clients again.
  */
 public final class TimerIndex {
   /** Keeps a key that re-arms a timer in the past from starving the keys behind it. */
@@ -56,10 +58,17 @@ public final class TimerIndex {
   /** Covers the keys that can be in a detached run, or at the end of their turn. */
   private static final int MAX_KEPT_LOOKUP_COUNT = 2048;
 
+  /** The timers that come due in a shorter time without a leader can still meet their deadline. */
+  private static final long MIN_OUTAGE_MILLIS = 3000;
+
+  /** The format from which a leader knows which hints were a backlog before its term. */
+  private static final int OVERDUE_TIME_FORMAT_VERSION = 5;
+
   public record Hint(long time, KeyId keyId) {}
 
   record Page(ArrayDeque<Hint> hints, KeyLookup lookup) {}
 
+  private final LeaderHost host;
   private final Journal journal;
   private final KeyLoader keyLoader;
   private final KnownClients clients;
@@ -84,17 +93,21 @@ public final class TimerIndex {
   public TimerIndex(LeaderContext context, KeyLoader keyLoader, KnownClients clients) {
     this.keyLoader = keyLoader;
     this.clients = clients;
+    host = context.host();
     journal = context.journal();
     pageSize = context.limits().pageRowCount();
     memory = context.host().openAccount(MemoryUse.CACHED_PRODUCERS);
     blockedTimers = new TimeIndex(journal, Table.BLOCKED_TIMER);
     backfill = new BlockedTimerBackfill(journal, blockedTimers, pageSize);
-    openCursors(journal.getHeader().firstHintTime);
+    PartitionHeader header = journal.getHeader();
+    boolean isPromptSuccessor =
+        storesOverdueTime() && context.clock().getOutageMillis() < MIN_OUTAGE_MILLIS;
+    openCursors(header.firstHintTime, isPromptSuccessor ? header.overdueHintTime : header.time);
   }
 
   /** Makes all hints up to now overdue, after an outage within the term. */
   public void reopenCursors() {
-    openCursors(Math.min(getFirstHintTime(), scannedTime));
+    openCursors(Math.min(getFirstHintTime(), scannedTime), journal.getHeader().time);
   }
 
   public Cursor getOverdueCursor() {
@@ -167,9 +180,12 @@ public final class TimerIndex {
     backfill.indexNextPage();
   }
 
-  /** Records how far the next leader may skip. */
+  /** Records how far the next leader may skip, and which hints are a backlog. */
   public void saveProgress() {
     journal.getHeader().firstHintTime = Math.min(getFirstHintTime(), scannedTime);
+    boolean hasBacklog = overdueCursor.getFirstTime() <= overdueCursor.lastTime;
+    journal.getHeader().overdueHintTime =
+        hasBacklog && storesOverdueTime() ? overdueCursor.lastTime : 0;
   }
 
   /** Gives {@code row} the hint or the {@link Table#BLOCKED_TIMER} row that its timers need. */
@@ -216,10 +232,14 @@ public final class TimerIndex {
     }
   }
 
-  private void openCursors(long firstHintTime) {
+  private boolean storesOverdueTime() {
+    return host.getPlacement().formatVersion() >= OVERDUE_TIME_FORMAT_VERSION;
+  }
+
+  private void openCursors(long firstHintTime, long overdueTime) {
     scannedTime = journal.getHeader().time;
-    overdueCursor = new Cursor(firstHintTime, scannedTime);
-    currentCursor = new Cursor(scannedTime + 1, Long.MAX_VALUE - 1);
+    overdueCursor = new Cursor(firstHintTime, overdueTime);
+    currentCursor = new Cursor(Math.max(firstHintTime, overdueTime + 1), Long.MAX_VALUE - 1);
     waitingCursor = new WaitingCursor();
     resumingCursor = new ResumingCursor();
     keptLookups.clear();

@@ -146,13 +146,28 @@ public sealed interface Request extends Message {
   /**
    * Adds a client to those whose input the partition's timers wait for, or removes it. The leader
    * sends {@link Response.InputQuery} to the connection of the latest registration, so a client
-   * repeats this for each leader and connection. Answered by {@link Response.Done}, a removal after
-   * its commit.
+   * repeats this for each leader and connection. Answered by {@link Response.Done} after its
+   * commit.
    *
    * @param clientId random, and the same for the client's lifetime
    */
   record RegisterClient(int partition, long clientId, boolean isRegistered)
       implements ToPartition {}
+
+  /**
+   * Like {@link RegisterClient}, for a client that already holds input for the partition. The times
+   * are those of its {@link Ping}.
+   *
+   * @param oldestNanos the submit time of its oldest such input
+   * @param isRelayed if set, any node takes this, answers at once, and forwards it to the
+   *     partition's replicas. It is for a client that cannot reach the leader
+   */
+  record RegisterInputs(
+      int partition, long clientId, long oldestNanos, long sendNanos, boolean isRelayed)
+      implements ToPartition {
+    /** The oldest format at which all nodes know this request. */
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
 
   /**
    * Answers {@link Response.InputQuery}. Answered by {@link Response.Done}. Apart from {@code

@@ -19,6 +19,23 @@ final class WatermarkFormats {
                   new Request.RegisterClient(
                       reader.readVarintAsInt(), reader.readLong(), reader.readBoolean())),
           new MessageFormat<>(
+              127,
+              Request.RegisterInputs.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeLong(request.clientId())
+                      .writeLong(request.oldestNanos())
+                      .writeLong(request.sendNanos())
+                      .writeBoolean(request.isRelayed()),
+              reader ->
+                  new Request.RegisterInputs(
+                      reader.readVarintAsInt(),
+                      reader.readLong(),
+                      reader.readLong(),
+                      reader.readLong(),
+                      reader.readBoolean())),
+          new MessageFormat<>(
               51,
               Request.ReportInputs.class,
               (request, writer) ->

@@ -35,6 +35,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.OpenProducer.class, Role.PRODUCE),
           entry(Request.OpenNamedProducer.class, Role.PRODUCE),
           entry(Request.RegisterClient.class, Role.PRODUCE),
+          entry(Request.RegisterInputs.class, Role.PRODUCE),
           entry(Request.ReportInputs.class, Role.PRODUCE),
           entry(Request.Produce.class, Role.PRODUCE),
           entry(Request.ListStoredOutcomes.class, Role.PRODUCE),

@@ -222,8 +222,12 @@ public final class Simulation {
     if (!pollUntil(() -> workload.findUnfinishedWork(QUIET_DURATION) == null, DRAIN_TIMEOUT)) {
       return workload.findUnfinishedWork(QUIET_DURATION) + ", " + DRAIN_TIMEOUT + " after the load";
     }
-    if (!pollUntil(() -> health.listMovingGroups().isEmpty(), RECOVERY_TIMEOUT)) {
-      return "moves do not finish: " + health.listMovingGroups();
+    // An automatic split may start at any time, and its child has no replica at first.
+    if (!pollUntil(
+        () -> health.listMovingGroups().isEmpty() && health.listPendingPartitions().isEmpty(),
+        RECOVERY_TIMEOUT)) {
+      return "moves or splits do not finish: %s, %s"
+          .formatted(health.listMovingGroups(), health.listPendingPartitions());
     }
     return health.findNeedlessElection();
   }

@@ -1,6 +1,7 @@
 package dev.dockslip.verification.simulation.checker;
 
 import dev.dockslip.api.DeadLetter;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.application.KeyId;
@@ -22,7 +23,8 @@ record CommittedInvocation(
     boolean isRedriven,
     @Nullable InvocationReport report,
     @Nullable DeadLetter deadLetter,
-    long deliveryNanos) {
+    long deliveryNanos,
+    @Nullable TraceContext traceContext) {
   private static final String TIMER_PREFIX = "timer ";
   private static final String CALL_RESULT_PREFIX = "result of call ";
 
@@ -37,7 +39,8 @@ record CommittedInvocation(
         isRedriven,
         report,
         null,
-        delivery.timeNanos());
+        delivery.timeNanos(),
+        delivery.traceContext());
   }
 
   /**
@@ -69,7 +72,8 @@ record CommittedInvocation(
         !failedIds.add(command.id()),
         null,
         letter,
-        delivery.timeNanos());
+        delivery.timeNanos(),
+        delivery.traceContext());
   }
 
   /** Returns whether this invocation consumed a timer of its key. */

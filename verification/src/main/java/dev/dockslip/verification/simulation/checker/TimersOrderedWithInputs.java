@@ -2,6 +2,7 @@ package dev.dockslip.verification.simulation.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
 import dev.dockslip.verification.simulation.history.Stalls;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Events and timers run in the order of submit time and due time:
@@ -37,10 +39,13 @@ final class TimersOrderedWithInputs implements Checker {
   /** The shortest {@code timerGracePeriod} of a run. */
   private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** An instance of a producer, or the sender of one event with an idempotency key. */
-  private record Sender(String producer, long instance) {
-    static Sender fromEvent(SubmittedEvent event) {
-      return new Sender(event.getProducer(), event.getCommand().nonce());
+  /**
+   * An instance of a producer in one founding partition, which its {@code stalls} identify, or the
+   * sender of one event with an idempotency key.
+   */
+  private record Sender(String producer, @Nullable Stalls stalls) {
+    static Sender fromEvent(CompletedRun run, SubmittedEvent event) {
+      return new Sender(event.getProducer(), run.getHistory().stalls.get(event));
     }
   }
 
@@ -55,6 +60,14 @@ final class TimersOrderedWithInputs implements Checker {
         .filter(event -> event.getOutcome() != SubmittedEvent.Outcome.NOT_APPLIED)
         .forEach(event -> submissions.putIfAbsent(event.getCommand(), event));
     for (List<CommittedInvocation> keyHistory : run.getKeyHistories().values()) {
+      // Several instances may have submitted an event, and its trace context names the one that
+      // ran.
+      for (CommittedInvocation invocation : keyHistory) {
+        TraceContext context = invocation.traceContext();
+        if (context != null && invocation.command().isExternal()) {
+          submissions.put(invocation.command(), run.getHistory().getSubmission(context));
+        }
+      }
       checkKey(run, keyHistory, submissions, violations);
     }
   }
@@ -76,14 +89,15 @@ final class TimersOrderedWithInputs implements Checker {
       if (fired != null) {
         firings.add(new Firing(fired, getWatermarkNanos(invocation), index));
       } else if (event != null && !invocation.isRedriven()) {
-        long knownNanos = knownSinceNanos.getOrDefault(Sender.fromEvent(event), Long.MAX_VALUE);
-        knownSinceNanos.merge(Sender.fromEvent(event), event.getAcceptedNanos(), Math::min);
+        long knownNanos =
+            knownSinceNanos.getOrDefault(Sender.fromEvent(run, event), Long.MAX_VALUE);
+        knownSinceNanos.merge(Sender.fromEvent(run, event), event.getAcceptedNanos(), Math::min);
         for (Firing firing : firings) {
           boolean isKnown = knownNanos < firing.timer().getDueNanos();
           boolean followsOtherInput =
               firing.index() < lastInputIndex
                   && keyHistory.subList(firing.index(), index).stream()
-                      .anyMatch(other -> isFromOtherSender(other, event, submissions));
+                      .anyMatch(other -> isFromOtherSender(run, other, event, submissions));
           if (mustPrecede(run, event, firing, isKnown, followsOtherInput)) {
             violations.accept(
                 "%s was submitted at %s and accepted at %s, but ran after %s"
@@ -161,26 +175,20 @@ final class TimersOrderedWithInputs implements Checker {
     return run.getHistory().submissions.stream()
         .anyMatch(
             other ->
-                (Sender.fromEvent(other).equals(Sender.fromEvent(event))
-                        || sharesQueue(run, other, event))
+                Sender.fromEvent(run, other).equals(Sender.fromEvent(run, event))
                     && other.getPosition() <= event.getPosition()
                     && other.getAcceptedNanos() > dueNanos
                     && event.getAcceptedNanos() - other.getSubmitNanos() >= MIN_STALL_NANOS);
   }
 
-  /** Nonces do not identify an instance with source positions, since half of its events have 0. */
-  private static boolean sharesQueue(CompletedRun run, SubmittedEvent left, SubmittedEvent right) {
-    Stalls stalls = run.getHistory().stalls.get(left);
-    return stalls != null && stalls.equals(run.getHistory().stalls.get(right));
-  }
-
   private static boolean isFromOtherSender(
+      CompletedRun run,
       CommittedInvocation invocation,
       SubmittedEvent event,
       Map<Command, SubmittedEvent> submissions) {
     SubmittedEvent other = submissions.get(invocation.command());
     return invocation.trigger() == InvocationReport.Trigger.EVENT
-        && (other == null || !Sender.fromEvent(other).equals(Sender.fromEvent(event)));
+        && (other == null || !Sender.fromEvent(run, other).equals(Sender.fromEvent(run, event)));
   }
 
   /** A dead letter does not show the watermark of its firing. */

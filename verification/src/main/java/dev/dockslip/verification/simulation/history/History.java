@@ -1,6 +1,7 @@
 package dev.dockslip.verification.simulation.history;
 
 import dev.dockslip.api.DeadLetter;
+import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.message.JournalRecord;
 import dev.dockslip.verification.simulation.application.Command;
 import dev.dockslip.verification.simulation.application.InvocationReport;
@@ -8,15 +9,22 @@ import dev.dockslip.verification.simulation.application.KeyId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The observations of one run, each list in order of time. The workload appends to them. */
 public final class History {
   /** An emit that a consumer received. */
-  public record Delivery<T>(KeyId key, long invocationId, T value, long timeNanos) {}
+  public record Delivery<T>(
+      KeyId key, long invocationId, T value, long timeNanos, @Nullable TraceContext traceContext) {
+    public Delivery(KeyId key, long invocationId, T value, long timeNanos) {
+      this(key, invocationId, value, timeNanos, null);
+    }
+  }
 
   /**
    * A run of a handler, which may never have committed, in the process with id {@code process}.
@@ -124,4 +132,17 @@ public final class History {
 
   /** The failures of client operations that no fault explains. */
   public final List<String> clientErrors = new ArrayList<>();
+
+  /**
+   * Returns a trace context that names the next of the {@link #submissions}. It tells which of
+   * several equal submissions has run, without making them differ.
+   */
+  public TraceContext createSubmissionContext() {
+    return new TraceContext("00-%032x-%016x-00".formatted(1, submissions.size() + 1), "");
+  }
+
+  /** Returns the submission that a result of {@link #createSubmissionContext} names. */
+  public SubmittedEvent getSubmission(TraceContext context) {
+    return submissions.get(HexFormat.fromHexDigits(context.extractSpanId(), 8, 16) - 1);
+  }
 }

@@ -87,7 +87,8 @@ final class ConsumerActor<T> {
               new KeyId(emit.keyType(), emit.key()),
               emit.invocationId(),
               emit.value(),
-              simulator.getNowNanos());
+              simulator.getNowNanos(),
+              emit.traceContext());
       effect.accept(delivery);
     }
     failRandomly();

@@ -158,7 +158,8 @@ final class ProducerActor {
       long nonce = hasSourcePositions && nextIndex % 2 == 0 ? 0 : number;
       Command command = new Command(streamName + ":" + position, nonce);
       var input =
-          Submission.ofBytes(key.keyType(), key.key(), context.scripts().encodeEvent(command));
+          Submission.ofBytes(key.keyType(), key.key(), context.scripts().encodeEvent(command))
+              .withTraceContext(nonce == 0 ? context.history().createSubmissionContext() : null);
       Optional<CompletableFuture<Outcome>> future =
           target.trySubmit(hasSourcePositions ? input.withPosition(position) : input);
       if (future.isEmpty()) {

@@ -1,0 +1,93 @@
+package dev.dockslip.verification.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dockslip.api.FiredTimer;
+import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.Producer;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that buffers input before its registration has reached the leader. */
+class LateRegistrationTest extends SimulatedScenario {
+  private static final String HOST = "newcomer";
+  private static final String KEY = "shipment";
+
+  private final List<FiredTimer> firings = new ArrayList<>();
+
+  @BeforeEach
+  void startWithTimers() {
+    eventHandler =
+        (context, event) -> {
+          if (event.startsWith("PT")) {
+            context.timers().set("check-in", Duration.parse(event));
+          }
+        };
+    timerHandler = (_, timer) -> firings.add(timer);
+    startCluster();
+    runFor(Duration.ofSeconds(10));
+  }
+
+  /** The longer delay exceeds the time for which a silent client is remembered. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PT1S", "PT90S"})
+  void clientThatReachesOnlyFollowersKeepsFiringsIncomplete(String delay) {
+    cluster.getNetwork().blockLink(HOST, findLeader().getHost());
+    Producer newcomer = openAnonymous(connectClient(new SimulatedClient(cluster, HOST)));
+    processEvent(KEY, delay);
+
+    Instant submitTime = getTrueTime();
+    var outcome = newcomer.trySubmit(Submission.of(ITEMS, KEY, "ping")).orElseThrow();
+    waitUntil("the timer has fired", () -> !firings.isEmpty());
+
+    assertThat(firings.getFirst().inputWatermark()).isBefore(submitTime.plusMillis(50));
+    cluster.getNetwork().unblockLink(HOST, findLeader().getHost());
+    awaitResult(outcome);
+    processEvent(KEY, "PT1S");
+    waitUntil("the next timer has fired", () -> firings.size() == 2);
+    assertThat(firings.getLast().hasCompleteInputs()).isTrue();
+  }
+
+  @Test
+  void clientWithoutInputHoldsNoTimerOfAPartitionOutOfItsReach() {
+    cluster.getNetwork().blockLink(HOST, findLeader().getHost());
+    openAnonymous(connectClient(new SimulatedClient(cluster, HOST)));
+
+    processEvent(KEY, "PT2S");
+    runFor(Duration.ofMillis(2200));
+
+    assertThat(firings).singleElement().matches(FiredTimer::hasCompleteInputs);
+  }
+
+  /** The client never answers a query, so only its registration can tell of its input. */
+  @Test
+  void registrationLowersTheWatermarkToTheOldestInput() {
+    DockslipClient lateClient = connectClient(new SimulatedClient(cluster, HOST));
+    var _ = awaitResult(lateClient.getStateReader().readKey(ITEMS.name(), KEY));
+    cluster.getNodes().forEach(node -> cluster.getNetwork().blockLink(HOST, node.getHost()));
+    processEvent(KEY, "PT1S");
+    Producer newcomer = openAnonymous(lateClient);
+    Instant submitTime = getTrueTime();
+    var _ = newcomer.trySubmit(Submission.of(ITEMS, KEY, "ping"));
+    runFor(Duration.ofMillis(600));
+
+    cluster.getNetwork().blockLink(findLeader().getHost(), HOST);
+    cluster.getNodes().forEach(node -> cluster.getNetwork().unblockLink(HOST, node.getHost()));
+    waitUntil("the timer has fired", () -> !firings.isEmpty());
+
+    assertThat(firings.getFirst().inputWatermark()).isBefore(submitTime.plusMillis(50));
+  }
+
+  private Producer openAnonymous(DockslipClient owner) {
+    return awaitResult(owner.openProducerAsync(ProducerSettings.anonymous()));
+  }
+}
