@@ -25,6 +25,9 @@ final class ClientRegistration {
   /** A leader that is within reach has usually confirmed a registration by then. */
   private static final long RELAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The same for a partition that knows the client, and forgets it only after a minute. */
+  private static final long KNOWN_RELAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A relayed registration can be lost, and keeps the client from being forgotten. */
   private static final long RELAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -33,18 +36,22 @@ final class ClientRegistration {
     boolean needsRequest = true;
     boolean isRemoved;
 
-    /** Whether a registration has committed. */
+    /** Whether a registration has committed since the last reset of the route. */
     boolean isConfirmed;
 
     long nextRelayNanos;
 
     PartitionState(Route route) {
       this.route = route;
-      nextRelayNanos = loop.getNanoTime() + RELAY_DELAY_NANOS;
+      nextRelayNanos = loop.getNanoTime() + KNOWN_RELAY_DELAY_NANOS;
     }
 
     @Override
     public void onRouteReset() {
+      if (isConfirmed) {
+        isConfirmed = false;
+        nextRelayNanos = loop.getNanoTime() + KNOWN_RELAY_DELAY_NANOS;
+      }
       needsRequest = true;
       sendRequestIfNeeded();
     }

@@ -58,6 +58,17 @@ class LateRegistrationTest extends SimulatedScenario {
   }
 
   @Test
+  void knownClientIsNotForgottenWhileItHoldsInputAndReachesAFollower() {
+    processEvent(KEY, "PT90S");
+    cluster.getNetwork().blockLink(CLIENT_HOST, findLeader().getHost());
+
+    var _ = submitEvent(KEY, "ping");
+    waitUntil("the timer has fired", () -> !firings.isEmpty());
+
+    assertThat(firings.getFirst().hasCompleteInputs()).isFalse();
+  }
+
+  @Test
   void clientWithoutInputHoldsNoTimerOfAPartitionOutOfItsReach() {
     cluster.getNetwork().blockLink(HOST, findLeader().getHost());
     openAnonymous(connectClient(new SimulatedClient(cluster, HOST)));

@@ -57,19 +57,25 @@ class LateTimerTest extends SplitScenario {
   @Test
   void timerDoesNotWaitForTheRepeatOfAnInputThatHasRun() {
     startCluster();
-    Submission event = Submission.of(ITEMS, "repeated", "work").withPosition(2);
-    awaitResult(openProducer(ProducerSettings.named("source")).trySubmit(event).orElseThrow());
+    List<Submission> events =
+        List.of(
+            Submission.of(ITEMS, "last", "work").withPosition(1),
+            Submission.of(ITEMS, "repeated", "work").withPosition(2));
+    Producer predecessor = openProducer(ProducerSettings.named("source"));
+    events.forEach(event -> awaitResult(predecessor.trySubmit(event).orElseThrow()));
     Producer successor =
         awaitResult(
             connectClient(new SimulatedClient(cluster, "successor"))
                 .openProducerAsync(ProducerSettings.named("source")));
+    processEvents(createNames("key", 5_000), "work");
     armTimers(List.of("repeated"), Duration.ofSeconds(1));
-    setRunCost(Duration.ofMillis(200));
+    setRunCost(Duration.ofMillis(100));
+    createNames("key", 200).forEach(key -> submitEvent(key, "work"));
+    var _ = submitEvent("last", "work");
+    runFor(Duration.ofMillis(200));
 
-    var _ = successor.trySubmit(event);
-    for (int position = 3; position < 60; position++) {
-      var _ = successor.trySubmit(Submission.of(ITEMS, "other", "work").withPosition(position));
-    }
+    // The repeats cannot overtake the slow batch, which shares a key with them.
+    events.forEach(successor::trySubmit);
 
     assertTimelyFirings(1);
   }
@@ -111,17 +117,17 @@ class LateTimerTest extends SplitScenario {
   void timersDoNotWaitForTheCopyOfASplit() {
     nodeSettings = nodeSettings.withLimits(EngineLimits.DEFAULT.withFullEntryBytes(256));
     startCluster();
-    List<String> keys = createNames("timer", 200);
+    List<String> keys = createNames("timer", 2_000);
     armTimers(keys, Duration.ofSeconds(10));
     cluster
         .getNodes()
-        .forEach(node -> cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(10)));
+        .forEach(node -> cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(4)));
     runFor(Duration.between(getTrueTime(), dueTime.minusSeconds(2)));
 
     startSplit(MIDDLE_HASH);
     while (getTrueTime().isBefore(dueTime)) {
       var _ = submitEvent("key" + workCount, "work");
-      runFor(Duration.ofMillis(20));
+      runFor(Duration.ofMillis(5));
     }
     assertThat(isCutOver(MIDDLE_HASH)).isFalse();
 

@@ -40,7 +40,10 @@ public final class LoadGenerator {
   private final RandomGenerator random;
   private final long maxPendingCount;
 
-  /** Only a committed registration binds the watermark, and a durable outcome proves one. */
+  /**
+   * The founding partitions that know an anonymous producer's client, as a durable outcome proves.
+   * A client that is cut off from all nodes before that cannot bind the watermark.
+   */
   private final Set<Integer> registeredPartitions = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong pendingCount = new AtomicLong();
@@ -156,8 +159,9 @@ public final class LoadGenerator {
   }
 
   private void submitEvent(Event event, int sequence) {
-    int partition = client.getPlacement().findPartition(Integer.toString(event.key())).id();
-    boolean isRegistered = registeredPartitions.contains(partition);
+    int partition = client.getPlacement().findFoundingPartition(Integer.toString(event.key())).id();
+    boolean isRegistered =
+        load.settings().name() != null || registeredPartitions.contains(partition);
     CompletableFuture<Outcome> outcome;
     try {
       outcome =
