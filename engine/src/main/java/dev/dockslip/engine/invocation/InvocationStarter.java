@@ -185,6 +185,8 @@ public final class InvocationStarter {
         }
         keys.save(row, delayMillis);
       }
+    } else {
+      timers.refreshLookup(row.id, cursor.getLookup());
     }
     cursor.advance();
     return null;

@@ -128,9 +128,21 @@ public final class TimerIndex {
 
   /** Lets the key's further timers that {@code lookup} covers fire once it has a new hint. */
   public void keepLookup(KeyId keyId, KeyLookup lookup) {
-    keptLookups.putLast(keyId, lookup.copyResult(keyId));
+    KeyLookup kept = keptLookups.get(keyId);
+    keptLookups.putLast(
+        keyId, kept != null && kept.time > lookup.releaseTime ? kept : lookup.copyResult(keyId));
     if (keptLookups.size() > MAX_KEPT_LOOKUP_COUNT) {
       keptLookups.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Like {@link #keepLookup}, for a hint that has been replaced. A key that is behind with its
+   * timers then has the clients' next answers before it needs them.
+   */
+  public void refreshLookup(KeyId keyId, KeyLookup lookup) {
+    if (keptLookups.containsKey(keyId)) {
+      keepLookup(keyId, lookup);
     }
   }
 
