@@ -48,7 +48,7 @@ class LateTimerTest extends SplitScenario {
     setRunCost(Duration.ofMillis(100));
 
     var _ = submitEvent("first", "work");
-    createNames("key", 200).forEach(key -> submitEvent(key, "work"));
+    submitWork(200);
     processEvent("last", "cancel");
 
     assertTimelyFirings(1);
@@ -70,12 +70,14 @@ class LateTimerTest extends SplitScenario {
     processEvents(createNames("key", 5_000), "work");
     armTimers(List.of("repeated"), Duration.ofSeconds(1));
     setRunCost(Duration.ofMillis(100));
-    createNames("key", 200).forEach(key -> submitEvent(key, "work"));
+    submitWork(200);
     var _ = submitEvent("last", "work");
     runFor(Duration.ofMillis(200));
 
     // The repeats cannot overtake the slow batch, which shares a key with them.
-    events.forEach(successor::trySubmit);
+    for (Submission event : events) {
+      var _ = successor.trySubmit(event);
+    }
 
     assertTimelyFirings(1);
   }
@@ -86,7 +88,7 @@ class LateTimerTest extends SplitScenario {
     armTimers(createNames("timer", 200), Duration.ofSeconds(5));
     setRunCost(Duration.ofMillis(10));
     runFor(Duration.between(getTrueTime(), dueTime));
-    createNames("key", 3_000).forEach(key -> submitEvent(key, "work"));
+    submitWork(3_000);
 
     transferLeadership(findFollowers().getFirst());
 
@@ -99,7 +101,7 @@ class LateTimerTest extends SplitScenario {
     armTimers(createNames("timer", 3_000), Duration.ofSeconds(5));
     setRunCost(Duration.ofMillis(10));
     restartAllNodes(Duration.ofSeconds(10));
-    createNames("key", 3_000).forEach(key -> submitEvent(key, "work"));
+    submitWork(3_000);
     runFor(Duration.ofSeconds(2));
 
     transferLeadership(findFollowers().getFirst());
@@ -138,6 +140,12 @@ class LateTimerTest extends SplitScenario {
   private void armTimers(List<String> keys, Duration delay) {
     dueTime = getTrueTime().plus(delay);
     processEvents(keys, "arm");
+  }
+
+  private void submitWork(int keyCount) {
+    for (String key : createNames("key", keyCount)) {
+      var _ = submitEvent(key, "work");
+    }
   }
 
   private void setRunCost(Duration cost) {
