@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class HealthMonitor {
   /**
    * The time after the cluster is first ready in which elections may follow from the faults. A
-   * change of a partition's own assignment, or a replica with a saturated log, starts it again for
-   * that partition.
+   * change of a partition's own assignment, or the start or end of a hold for a replica's saturated
+   * log, starts it again for that partition.
    */
   private static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
 
@@ -53,6 +53,7 @@ final class HealthMonitor {
       lastUnsettledNanos = nowNanos;
     }
     leaderships = current;
+    Set<Integer> previousSlowIds = Set.copyOf(slowNodeIds);
     updateSlowNodes();
     Placement previous = placement;
     placement = cluster.findNewestPlacement();
@@ -60,7 +61,9 @@ final class HealthMonitor {
       int id = partition.id();
       if (partition.isMoving()
           || !partition.equals(previous.findPartitionById(id))
-          || partition.replicas().stream().anyMatch(slowNodeIds::contains)) {
+          || partition.replicas().stream()
+              .anyMatch(
+                  nodeId -> slowNodeIds.contains(nodeId) != previousSlowIds.contains(nodeId))) {
         electionPeriodEndsNanos.remove(id);
       }
       if (isReady) {
