@@ -17,3 +17,18 @@ because a seed fixes the faults, but not the machine's other work. These causes 
 Two processes had one id, and replaced each other's connections and addresses. In 24 simulated runs of that, the longest wait was 138 ms.
 The [fix](../node-id-reuse.md) stops the replaced process. Its test also found that founders never reached a founder's replacement, and gave clients the old
 address. That can make input wait without a bound, so it is the likeliest cause, but nothing ties it to that run.
+
+## The next stall will leave a record
+
+`StallLogger` runs on its own thread, and logs after 5 s:
+
+| stall | logged |
+| --- | --- |
+| The process does not run | Its length, once it has ended |
+| The event loop does not respond | The stacks of that thread and of all running or blocked ones |
+| A replica has work and applies no entry (`StallDetector`) | Whether it waits for an election, a quorum, a checkpoint, its worker or a disk, and the same stacks |
+
+In the first runs with [starved nodes](../starved-nodes.md), it reported a `SIGSTOP` of 41 s, and partitions that waited for an election or a quorum.
+It does not see a stall that is only a client's, as the reuse of a node id may have been.
+
+**Tests.** `StallLoggerTest`, `StateReadStallTest.stallIsReportedWithItsCauseAfterFiveSeconds`.

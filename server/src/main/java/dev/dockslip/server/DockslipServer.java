@@ -1,5 +1,6 @@
 package dev.dockslip.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.dockslip.api.Application;
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.store.ObjectStore;
@@ -38,6 +39,7 @@ import dev.dockslip.storage.state.RocksDbStateStore;
 import dev.dockslip.storage.state.StateStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -264,9 +266,20 @@ public final class DockslipServer implements AutoCloseable {
     closeActions.push(httpServer);
     closeActions.push(() -> handOverLeadership(node));
     eventLoop.execute(() -> readiness.startSampling(node));
-    new IdleCpuSampler(Path.of("/proc"))
+    new IdleCpuSampler(
+            Path.of("/proc"),
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuLoad)
         .startSampling(
             startThreadPool("idle-cpu", 1), eventLoop, node.getReplication()::addCpuSample);
+    StallLogger stallLogger =
+        new StallLogger(
+            configuration.nodeId(),
+            eventLoop,
+            node.getReplication().getStallDetector()::sampleStalls,
+            eventLoop::getNanoTime);
+    closeActions.push(
+        Thread.ofPlatform().name("stall-logger").daemon().start(stallLogger::pollUntilInterrupted)
+            ::interrupt);
     DeletedDataPurge startedPurge = purge;
     if (startedPurge != null) {
       eventLoop.execute(() -> startedPurge.poll(node));

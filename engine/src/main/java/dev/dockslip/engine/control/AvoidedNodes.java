@@ -9,9 +9,10 @@ import java.util.Set;
  * @param lowDiskIds the nodes that receive no replica
  * @param slowIds the nodes that receive only a replica of a dead or draining node that no other
  *     node can take
+ * @param starvedIds the nodes that receive no replica for the sake of balance
  */
-record AvoidedNodes(Set<Integer> lowDiskIds, Set<Integer> slowIds) {
-  static final AvoidedNodes NONE = new AvoidedNodes(Set.of(), Set.of());
+record AvoidedNodes(Set<Integer> lowDiskIds, Set<Integer> slowIds, Set<Integer> starvedIds) {
+  static final AvoidedNodes NONE = new AvoidedNodes(Set.of(), Set.of(), Set.of());
 
   boolean contains(int nodeId) {
     return lowDiskIds.contains(nodeId) || slowIds.contains(nodeId);

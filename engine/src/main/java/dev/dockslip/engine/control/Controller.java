@@ -4,6 +4,8 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Terms;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +46,8 @@ final class Controller {
   private final NodeLatencies latencies = new NodeLatencies();
   private final LeaderBalancer leaderBalancer = new LeaderBalancer(latencies);
   private final CopysetBalancer copysetBalancer = new CopysetBalancer(reports, latencies);
+  private final StarvedReplicaPlanner starvedReplicas =
+      new StarvedReplicaPlanner(reports, latencies);
   private final MoveScheduler moves;
   private final SplitPolicy splitPolicy;
   private final Map<Integer, Response.DiskUsage> diskUsages = new HashMap<>();
@@ -191,9 +195,14 @@ final class Controller {
     if (!draft.hasChanges()) {
       var avoidedNodes =
           new AvoidedNodes(
-              lowDiskIds, slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos));
+              lowDiskIds,
+              slowReceivers.updateSlowIds(placement, nowNanos, minTimeNanos),
+              starvedReplicas.updateRelievedIds(minTimeNanos));
       updatePlan(placement, avoidedNodes);
       moves.scheduleMoves(placement, avoidedNodes, draft, nowNanos, minTimeNanos);
+    }
+    if (!draft.hasChanges() && starvedReplicas.hasSlowNode(minTimeNanos)) {
+      replaceStarvedReplica(placement, draft, minTimeNanos);
     }
     if (!draft.hasChanges()) {
       keepHotPartitionLeaders(placement, draft, minTimeNanos);
@@ -308,6 +317,43 @@ final class Controller {
               ? nowNanos + getReportIntervalNanos(placement)
               : Long.MAX_VALUE;
     }
+  }
+
+  /** A receiver gets one partition at a time. A hot partition would only saturate it too. */
+  private void replaceStarvedReplica(Placement placement, PlacementDraft draft, long minTimeNanos) {
+    List<Placement.Partition> hotPartitions = listHotPartitions(placement);
+    Set<Integer> joiningIds = new HashSet<>();
+    placement.partitions().forEach(partition -> joiningIds.addAll(partition.joining()));
+    StarvedReplicaPlanner.Move move =
+        starvedReplicas.findMove(
+            placement,
+            placement.partitions().stream()
+                .filter(partition -> !partition.isMoving() && !partition.isPending())
+                .filter(partition -> !ReplicaPlanner.needsRepair(placement, partition))
+                .filter(partition -> !hotPartitions.contains(partition))
+                .filter(
+                    partition ->
+                        placement.listChildren(partition.id()).stream()
+                            .noneMatch(Placement.Partition::isPending))
+                .toList(),
+            nodeId -> !joiningIds.contains(nodeId) && !plannedAvoidedNodes.contains(nodeId),
+            createReceiverCapacity(placement),
+            minTimeNanos);
+    if (move == null || !moves.canReceive(move.receiverId(), move.partition(), minTimeNanos)) {
+      return;
+    }
+    Placement.Partition partition = placement.getGroup(move.partition());
+    List<Integer> target = new ArrayList<>(partition.replicas());
+    Collections.replaceAll(target, move.sourceId(), move.receiverId());
+    LOGGER.warn(
+        "Moving partition {} from node {} to node {}, because its nodes {} are slow, silent or saturated",
+        partition.id(),
+        move.sourceId(),
+        move.receiverId(),
+        partition.replicas());
+    draft.putGroup(partition.startMove(target).withPreferredLeader(move.receiverId()));
+    starvedReplicas.recordMove(move);
+    planExpiryNanos = nowNanos;
   }
 
   /**

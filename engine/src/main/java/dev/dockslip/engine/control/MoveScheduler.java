@@ -214,7 +214,7 @@ final class MoveScheduler {
    * A node must have deleted its earlier replica of the group before it is added again. Otherwise
    * it could be promoted with that replica, and then delete it on seeing the older placement.
    */
-  private boolean canReceive(int nodeId, int group, long minTimeNanos) {
+  boolean canReceive(int nodeId, int group, long minTimeNanos) {
     ReportTable.NodeReport report = reports.findNodeReport(nodeId, minTimeNanos);
     return report != null
         && report.placementVersion() >= deletionVersions.getOrDefault(group, initialVersion);

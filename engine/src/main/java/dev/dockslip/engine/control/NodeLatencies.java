@@ -52,6 +52,12 @@ final class NodeLatencies {
     return getLatencyMicros(nodeId, 0.5);
   }
 
+  /** Returns the latest samples of {@code nodeId}, at most {@code maxCount}. */
+  List<Long> listRecentMicros(int nodeId, int maxCount) {
+    Deque<Long> window = windows.get(nodeId);
+    return window == null ? List.of() : window.reversed().stream().limit(maxCount).toList();
+  }
+
   /** Discards the samples of a node whose load is about to change. */
   void clearSamples(int nodeId) {
     windows.remove(nodeId);

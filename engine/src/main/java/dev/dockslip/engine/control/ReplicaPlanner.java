@@ -219,6 +219,7 @@ final class ReplicaPlanner {
   private boolean canMove(int group, int sourceId, int receiverId) {
     return improvesBalance(sourceId, receiverId)
         && !avoidedNodes.contains(receiverId)
+        && !avoidedNodes.starvedIds().contains(receiverId)
         && !layout.getTarget(group).contains(receiverId)
         && fitsZone(group, sourceId, receiverId)
         && capacity.canReceive(placement.getGroup(group), receiverId);

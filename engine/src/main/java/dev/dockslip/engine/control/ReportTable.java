@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,16 @@ final class ReportTable {
   /** The weight of the latest measurement in a partition's moving average. */
   private static final double LOAD_SMOOTHING = 0.25;
 
+  /** These describe a node that is slow, and not one that waits for something. */
+  private static final Set<String> SLOWNESS_REASONS =
+      Set.of(ReplicationHost.SLOW_NODE_REASON, ReplicationHost.LOG_STALL_REASON);
+
   record NodeReport(
       Placement.Member member,
       long placementVersion,
       int maxFormatVersion,
       boolean hasDivergedCopy,
+      boolean isSlow,
       boolean hasWaitReasons,
       long timeNanos) {}
 
@@ -32,6 +38,7 @@ final class ReportTable {
    * The latest report of a group's latest leader.
    *
    * @param termStartNanos the time of the first report in that term
+   * @param inSyncChangeNanos the time of the first report with the current replicas in sync
    * @param runsPerSecond a moving average, across leaders
    */
   record GroupReport(
@@ -39,6 +46,7 @@ final class ReportTable {
       Response.GroupStatus status,
       long timeNanos,
       long termStartNanos,
+      long inSyncChangeNanos,
       double runsPerSecond) {}
 
   private final Map<Integer, NodeReport> nodes = new TreeMap<>();
@@ -53,23 +61,29 @@ final class ReportTable {
             report.placementVersion(),
             report.maxFormatVersion(),
             report.waitReasons().contains(ReplicationHost.DIVERGED_COPY_REASON),
-            !report.waitReasons().isEmpty(),
+            report.waitReasons().contains(ReplicationHost.SLOW_NODE_REASON),
+            !SLOWNESS_REASONS.containsAll(report.waitReasons()),
             nowNanos));
     for (Response.GroupStatus status : report.ledGroups()) {
       GroupReport previous = groups.get(status.group());
       if (previous == null) {
         groups.put(
             status.group(),
-            new GroupReport(nodeId, status, nowNanos, nowNanos, status.runsPerSecond()));
+            new GroupReport(nodeId, status, nowNanos, nowNanos, nowNanos, status.runsPerSecond()));
       } else if (status.term() >= previous.status().term()) {
         long termStartNanos =
             status.term() == previous.status().term() ? previous.termStartNanos() : nowNanos;
+        long inSyncChangeNanos =
+            status.inSyncReplicas().equals(previous.status().inSyncReplicas())
+                ? previous.inSyncChangeNanos()
+                : nowNanos;
         double weight = nowNanos - termStartNanos < LOAD_WARM_UP_NANOS ? 0 : LOAD_SMOOTHING;
         double runsPerSecond =
             weight * status.runsPerSecond() + (1 - weight) * previous.runsPerSecond();
         groups.put(
             status.group(),
-            new GroupReport(nodeId, status, nowNanos, termStartNanos, runsPerSecond));
+            new GroupReport(
+                nodeId, status, nowNanos, termStartNanos, inSyncChangeNanos, runsPerSecond));
       }
     }
   }

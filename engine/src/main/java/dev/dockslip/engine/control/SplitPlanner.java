@@ -4,6 +4,7 @@ import dev.dockslip.protocol.Placement;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,6 +12,8 @@ import org.slf4j.LoggerFactory;
 /** Adds the child of a split to the placement, and records that it has become active. */
 final class SplitPlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SplitPlanner.class);
+
+  private static final long MAX_LAG_WAIT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private SplitPlanner() {}
 
@@ -93,6 +96,25 @@ final class SplitPlanner {
     }
   }
 
+  /**
+   * Returns whether the replicas that are not in sync are a minority that runs and receives the
+   * log, but has long been slower than the leader. The copy needs only their logs, and a wait for
+   * the rest might never end.
+   */
+  private static boolean hasOnlyLastingLag(
+      Placement.Partition parent,
+      ReportTable.GroupReport report,
+      ReportTable reports,
+      long minTimeNanos) {
+    List<Integer> inSyncIds = report.status().inSyncReplicas();
+    return report.timeNanos() - report.inSyncChangeNanos() >= MAX_LAG_WAIT_NANOS
+        && 2 * inSyncIds.size() > parent.replicas().size()
+        && parent.replicas().stream()
+            .filter(nodeId -> !inSyncIds.contains(nodeId))
+            .map(nodeId -> reports.findNodeReport(nodeId, minTimeNanos))
+            .allMatch(node -> node != null && !node.hasWaitReasons());
+  }
+
   /** Returns why {@code parent} cannot be split now, or null if it can. */
   static @Nullable String findRefusal(
       Placement placement, Placement.Partition parent, ReportTable reports, long minTimeNanos) {
@@ -115,7 +137,8 @@ final class SplitPlanner {
     if (report == null) {
       return "no leader of it has reported";
     }
-    if (!report.status().inSyncReplicas().containsAll(parent.replicas())) {
+    if (!report.status().inSyncReplicas().containsAll(parent.replicas())
+        && !hasOnlyLastingLag(parent, report, reports, minTimeNanos)) {
       return "of its replicas %s, only %s are in sync"
           .formatted(parent.replicas(), report.status().inSyncReplicas());
     }

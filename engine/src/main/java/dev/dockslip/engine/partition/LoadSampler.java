@@ -1,5 +1,6 @@
 package dev.dockslip.engine.partition;
 
+import dev.dockslip.engine.scheduler.CreditIssuer;
 import dev.dockslip.engine.spi.HandlerRun;
 import dev.dockslip.protocol.message.Response;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ public final class LoadSampler {
 
   private static final int MIN_HOT_KEY_RUNS = 16;
 
-  /** The latency of fewer runs is mostly noise. Under overload, they come in very few batches. */
+  /** The latency of fewer runs is mostly noise, unless it is that of a saturated partition. */
   private static final int MIN_LATENCY_RUN_COUNT = 100;
 
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -122,10 +123,11 @@ public final class LoadSampler {
                         Math.round(entry.getValue() / seconds)))
             .toList();
     long runCount = totalRunCount.get() - windowStartRunCount;
+    long meanCommitNanos = commitCount == 0 ? 0 : totalCommitNanos / commitCount;
     long commitLatencyMicros =
-        commitCount == 0 || runCount < MIN_LATENCY_RUN_COUNT
+        runCount < MIN_LATENCY_RUN_COUNT && meanCommitNanos < CreditIssuer.SATURATED_LATENCY_NANOS
             ? 0
-            : TimeUnit.NANOSECONDS.toMicros(totalCommitNanos / commitCount);
+            : TimeUnit.NANOSECONDS.toMicros(meanCommitNanos);
     load =
         new Load(
             (double) runCount / seconds,

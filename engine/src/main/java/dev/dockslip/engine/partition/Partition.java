@@ -507,6 +507,20 @@ public final class Partition implements ReplicaListener, Replica.RoundParticipan
         || engine.getCheckpointWaitNanos() > STALL_TIMEOUT_NANOS;
   }
 
+  @Override
+  public @Nullable String describeWait() {
+    if (engine.getCheckpointWaitNanos() > 0) {
+      return "changes wait for a checkpoint";
+    }
+    if (isElected && !isServing) {
+      return "the leader does not serve yet";
+    }
+    if (engine.getQueuedBytes() > 0) {
+      return "requests are queued";
+    }
+    return engine.isInRound() ? "a worker does not finish its round" : null;
+  }
+
   /** Thread-safe. */
   boolean isInputPaced() {
     return isInputPaced;

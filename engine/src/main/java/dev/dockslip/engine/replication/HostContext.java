@@ -45,6 +45,9 @@ final class HostContext {
   final ClockEstimator clockEstimator = new ClockEstimator();
   final SurvivorClock survivorClock;
   final SlowNodeDetector slowNodeDetector;
+  final DiskMonitor diskMonitor;
+  final ReadMonitor logReadMonitor;
+  final ReadMonitor stateReadMonitor;
   final HandoverPacer handoverPacer = new HandoverPacer();
   final Map<Integer, PartitionReplica> replicas = new LinkedHashMap<>();
   final Map<Integer, RetainedCopy> retainedCopies = new LinkedHashMap<>();
@@ -114,6 +117,9 @@ final class HostContext {
     this.metadata = new NodeMetadata(logStore);
     this.survivorClock = new SurvivorClock(loop::getNanoTime, environment.wallClockNanos());
     this.slowNodeDetector = new SlowNodeDetector(this);
+    this.diskMonitor = new DiskMonitor(logStore);
+    this.logReadMonitor = new ReadMonitor(logStore.getReadTracker());
+    this.stateReadMonitor = new ReadMonitor(environment.stateStore().getReadTracker());
     long startPosition = logStore.getWrittenPosition();
     metadata.claimStore(configuredPlacement.clusterId(), nodeId);
     if (maxFormatVersion == FormatVersions.MIN) {
@@ -251,6 +257,16 @@ final class HostContext {
 
   Set<Integer> getReplicationPeerIds() {
     return replicationPeerIds;
+  }
+
+  /** A change of leader would restart the copy to the child. */
+  boolean isSplitting(int partition) {
+    return placement.listChildren(partition).stream().anyMatch(Placement.Partition::isPending);
+  }
+
+  /** One blocked read can hold the threads and locks that every partition needs. */
+  boolean hasStalledRead() {
+    return logReadMonitor.isStalled() || stateReadMonitor.isStalled();
   }
 
   /** Returns null unless the link to {@code peerId} is established. */

@@ -23,6 +23,9 @@ final class LeaderChoice {
   /** A preparation is cancelled once its transfer has had no ready target for this long. */
   private static final long TARGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Half a second, in which a stalled leader may still commit the results of its calls. */
+  private static final int MAX_STALLED_PREPARATION_TICKS = 10;
+
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
@@ -31,7 +34,12 @@ final class LeaderChoice {
   /** The index of this partition among those that have the same preferred leader. */
   private int rank;
 
+  /** How much later than the first of those this partition returns to the preferred leader. */
+  private long rampDelayNanos;
+
+  private boolean isSplitting;
   private int ticksWithoutSuccessor;
+  private int stalledTickCount;
   private boolean hasStartedHandover;
   private boolean isPrepared;
   private long targetDeadlineNanos;
@@ -57,10 +65,22 @@ final class LeaderChoice {
             .map(Placement.Partition::id)
             .toList();
     replicaIds = assignment.replicas();
+    isSplitting = host.isSplitting(group);
     rank = Math.max(0, preferredPartitions.indexOf(group));
-    raft.setPreferredLeader(
-        preferredId, rank == 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size());
+    rampDelayNanos = rank == 0 ? 0 : LEADERSHIP_RAMP_NANOS * rank / preferredPartitions.size();
+    raft.setPreferredLeader(preferredId, rampDelayNanos);
     raft.setFirstSuccessor(findFirstSuccessor(host.nodeId));
+  }
+
+  /**
+   * Returns whether {@code nodeId} should not be given this partition. A slow node stays in sync
+   * during its hold, so its ramp starts when it stops declining. The return is optional, and waits
+   * for a split.
+   */
+  boolean isDeclinedBy(int nodeId) {
+    boolean isPreferred = nodeId == replicaIds.getFirst();
+    return (isPreferred && isSplitting)
+        || host.slowNodeDetector.hasPeerDeclined(nodeId, isPreferred ? rampDelayNanos : 0);
   }
 
   /** Returns whether this replica campaigns first when {@code leaderId} is down. */
@@ -87,11 +107,16 @@ final class LeaderChoice {
   }
 
   private boolean cannotServe(ReplicaListener stateMachine) {
-    return host.isHandingOver || host.isDiskSpaceLow || stateMachine.isStalled();
+    return host.isHandingOver || host.isDiskSpaceLow || isStalled(stateMachine);
+  }
+
+  private boolean isStalled(ReplicaListener stateMachine) {
+    return host.hasStalledRead() || stateMachine.isStalled();
   }
 
   /** {@code isReplaying} tells whether this leader advances through its log after a start. */
   void tick(ReplicaListener stateMachine, boolean isReplaying) {
+    stalledTickCount = raft.isLeader() && isStalled(stateMachine) ? stalledTickCount + 1 : 0;
     if (host.slowNodeDetector.hasSteppedDown()) {
       raft.stepDown();
     }
@@ -105,7 +130,10 @@ final class LeaderChoice {
     // still replays other logs is slow too, and unless it is preferred, it would have to return the
     // partition under load.
     boolean acceptsSlowTarget =
-        host.isHandingOver || host.isDiskSpaceLow || (stateMachine.isStalled() && !isReplaying);
+        host.isHandingOver
+            || host.isDiskSpaceLow
+            || host.hasStalledRead()
+            || (stateMachine.isStalled() && !isReplaying);
     List<Integer> targets =
         successors.stream()
             .filter(
@@ -122,6 +150,12 @@ final class LeaderChoice {
     } else if (successors.isEmpty()
         && raft.listHealthyFollowers().size() >= raft.getMembership().getQuorumSize()) {
       host.slowNodeDetector.onSuccessorMissing(ticksWithoutSuccessor);
+    } else if (successors.isEmpty() && host.slowNodeDetector.isSlow()) {
+      // This node's late sending makes the follower lag, and it cannot win without this node's log.
+      raft.listHealthyFollowers().stream()
+          .filter(id -> !host.slowNodeDetector.getPeerReport(id).isSlow())
+          .findFirst()
+          .ifPresent(raft::transferLeadership);
     }
   }
 
@@ -142,7 +176,9 @@ final class LeaderChoice {
     if (host.isHandingOver || nowNanos - targetDeadlineNanos < 0) {
       // A stalled disk is a failure, and the transfer is its failover.
       isPrepared =
-          stateMachine.prepareHandover(host.isHandingOver) || raft.getHealth() == Health.STALLED;
+          stateMachine.prepareHandover(host.isHandingOver)
+              || raft.getHealth() == Health.STALLED
+              || stalledTickCount > MAX_STALLED_PREPARATION_TICKS;
     } else {
       isPrepared = false;
       stateMachine.cancelHandover();

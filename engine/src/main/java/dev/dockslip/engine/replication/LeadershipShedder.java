@@ -25,9 +25,9 @@ final class LeadershipShedder {
   /**
    * Starts the next step's handovers to nodes that satisfy {@code isTarget}, if it is due.
    *
-   * @param keepsBusiest whether the busiest partition stays, since it may saturate any other node
+   * @param isStarved if false, the busiest partition stays, since it may saturate any other node
    */
-  void shedPartitions(IntPredicate isTarget, boolean keepsBusiest, long nowNanos) {
+  void shedPartitions(IntPredicate isTarget, boolean isStarved, long nowNanos) {
     if (nowNanos - nextStepNanos < 0) {
       return;
     }
@@ -38,12 +38,14 @@ final class LeadershipShedder {
             .sorted(Comparator.comparingLong(PartitionReplica::getRecentCommandBytes).reversed())
             .toList();
     int remainingCount = Math.ceilDiv(leaders.size(), PARTITIONS_PER_HANDOVER);
-    for (int index = keepsBusiest ? 1 : 0; index < leaders.size() && remainingCount > 0; index++) {
+    for (int index = isStarved ? 0 : 1; index < leaders.size() && remainingCount > 0; index++) {
       PartitionReplica leader = leaders.get(index);
       List<Integer> targetIds =
           leader.listHealthyFollowers().stream().filter(isTarget::test).sorted().toList();
-      // A handover would restart the snapshot.
-      if (!targetIds.isEmpty() && leader.countOutgoingSnapshots() == 0) {
+      // A handover would restart the copy, but a starved node is unlikely to finish it.
+      boolean isCopying =
+          leader.countOutgoingSnapshots() > 0 || host.isSplitting(leader.getStatus().partition());
+      if (!targetIds.isEmpty() && (isStarved || !isCopying)) {
         leader.transferLeadership(targetIds.get(Math.floorMod(handoverCount++, targetIds.size())));
         remainingCount--;
         nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;

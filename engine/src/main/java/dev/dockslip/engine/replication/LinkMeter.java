@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
 final class LinkMeter {
   private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The link to a silent peer stays established for longer than a hold takes to start. */
+  private static final long MAX_REPORT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
   /** A link is narrow if it is saturated below this fraction of what others have carried. */
   private static final double MAX_NARROW_FRACTION = 0.75;
 
@@ -24,6 +27,7 @@ final class LinkMeter {
   SpeedReport report = SpeedReport.IDLE;
 
   private final ArrayDeque<Position> unansweredPings = new ArrayDeque<>();
+  private long reportNanos;
   private long sentBytes;
   private long lastBacklogPongNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
@@ -36,6 +40,7 @@ final class LinkMeter {
 
   LinkMeter(long nowNanos) {
     startNanos = nowNanos;
+    reportNanos = nowNanos;
     lastBacklogPongNanos = nowNanos - InboundProgress.MAX_BACKLOG_SILENCE_NANOS;
     delays = new DelayWindow(nowNanos);
     lastUndelayed = new Position(nowNanos, 0);
@@ -54,6 +59,7 @@ final class LinkMeter {
   /** A pong that repeats a timestamp shows a delay, but not how many bytes have arrived. */
   void addPong(PeerMessage.Pong pong, long nowNanos) {
     report = pong.report();
+    reportNanos = nowNanos;
     long roundTripNanos = nowNanos - pong.timestamp();
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     long delayNanos = roundTripNanos - minRoundTripNanos;
@@ -65,6 +71,10 @@ final class LinkMeter {
         && unansweredPings.element().nanos() - pong.timestamp() <= 0) {
       addDelivery(new Position(nowNanos, unansweredPings.remove().byteCount()), delayNanos);
     }
+  }
+
+  boolean hasRecentReport(long nowNanos) {
+    return nowNanos - reportNanos < MAX_REPORT_AGE_NANOS;
   }
 
   /** Returns whether the peer has recently confirmed the arrival of bytes that were queued. */

@@ -45,6 +45,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   private final SnapshotTransfers snapshots;
   private final ReplicaArchiver archiver;
   private final LeaderChoice leaderChoice;
+  private final DrainReceiver drainReceiver;
   private final CatchUpMonitor catchUp = new CatchUpMonitor();
   private final ReplicaListener listener;
   private PartitionStore store;
@@ -104,6 +105,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     if (host.extendedLeaseMarker.isSet()) {
       raft.assumeExtendedLease();
     }
+    this.drainReceiver = new DrainReceiver(host);
     this.leaderChoice = new LeaderChoice(host, partition.id(), raft);
     leaderChoice.setAssignment(partition);
     this.commitQueue =
@@ -136,7 +138,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     commitQueue.tick(raft.getCommitIndex());
     // No leader hands over to a lagging replica, so a node that should not lead reports as one.
     boolean isLagging =
-        (hasApplyBacklog() && !isReplacingDeadVoter()) || leaderChoice.avoidsLeadership(listener);
+        (drainReceiver.checkBacklog(hasApplyBacklog(), partition, raft.getMembership())
+                && !isReplacingDeadVoter())
+            || leaderChoice.avoidsLeadership(listener);
     if (archiveCheck.isSuperseded()) {
       raft.stepDown();
     }
@@ -206,7 +210,7 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
    * A replay counts from its first ticks. Otherwise a leader that replays would hand over to a
    * follower that has only just begun to.
    */
-  private boolean hasApplyBacklog() {
+  boolean hasApplyBacklog() {
     return commitQueue.isLagging() || (!hasReplayedLog && !commitQueue.hasReachedLagTarget());
   }
 
@@ -434,6 +438,22 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
         : null;
   }
 
+  /** Returns what the next applied entry waits for, or null if the replica has no work. */
+  @Nullable String describeWait() {
+    if (raft.getLeaderId() == 0) {
+      return hasFollowedLeader() ? "waiting for an election" : null;
+    }
+    String stateMachineWait = listener.describeWait();
+    if (commitQueue.getAppliedIndex() < raft.getCommitIndex()) {
+      return "committed entries are not applied"
+          + (stateMachineWait == null ? "" : ", and " + stateMachineWait);
+    }
+    return raft.isLeader() && raft.getCommitIndex() < log.getLastIndex()
+        ? "entries do not commit; nodes %s of %s are in sync"
+            .formatted(raft.listInSyncVoters(), listVoters())
+        : stateMachineWait;
+  }
+
   @Nullable BlockingVoters findBlockingVoters() {
     return raft.findBlockingVoters();
   }
@@ -446,6 +466,11 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   void transferLeadership(int nodeId) {
     raft.transferLeadership(nodeId);
     scheduleFlush();
+  }
+
+  /** See {@link LeaderChoice#isDeclinedBy}. */
+  boolean isDeclinedBy(int nodeId) {
+    return leaderChoice.isDeclinedBy(nodeId);
   }
 
   List<Integer> listHealthyFollowers() {

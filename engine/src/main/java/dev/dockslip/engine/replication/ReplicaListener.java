@@ -4,6 +4,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.storage.state.PartitionStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's state machine. Called on the event loop, and never inside a call of Replica. */
 public interface ReplicaListener {
@@ -74,6 +75,11 @@ public interface ReplicaListener {
   /** Returns whether the state machine has long been unable to change rows, and should not lead. */
   default boolean isStalled() {
     return false;
+  }
+
+  /** Returns the work that the state machine has, and what that waits for, or null. */
+  default @Nullable String describeWait() {
+    return null;
   }
 
   /**

@@ -68,7 +68,7 @@ final class ReplicaTransport implements RaftTransport {
 
   @Override
   public boolean declinesLeadership(int nodeId) {
-    return host.slowNodeDetector.getPeerReport(nodeId).isSlow();
+    return replica.isDeclinedBy(nodeId);
   }
 
   @Override

@@ -47,6 +47,13 @@ public final class ReplicationHost {
   public static final String DIVERGED_COPY_REASON =
       "it takes no new replica while it keeps a copy from another history";
 
+  /** The wait reason by which the controller knows that a node cannot lead its share. */
+  public static final String SLOW_NODE_REASON =
+      "it is much slower than its peers, and leads fewer partitions";
+
+  /** Unlike the other wait reasons, this one does not excuse a receiver that is not in sync. */
+  public static final String LOG_STALL_REASON = "writes of its log do not complete";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationHost.class);
 
   /** One second. These writes also reveal a stalled disk while no entries are appended. */
@@ -85,7 +92,7 @@ public final class ReplicationHost {
   private final HostContext host;
   private final HostListener listener;
   private final LocalReplicas localReplicas;
-  private final DiskMonitor diskMonitor;
+  private final StallDetector stallDetector;
   private final InboundConnections inboundConnections;
   private final SeedRotation seedRotation;
   private final WaitReasons waitReasons;
@@ -123,7 +130,7 @@ public final class ReplicationHost {
             this::applyPlacement,
             this::openReplicas);
     localReplicas = new LocalReplicas(host);
-    diskMonitor = new DiskMonitor(logStore);
+    stallDetector = new StallDetector(host);
     inboundConnections = new InboundConnections(host, listener);
     seedRotation = new SeedRotation(host, seeds, configuredPlacement);
     waitReasons = new WaitReasons(host, seedRotation);
@@ -333,10 +340,12 @@ public final class ReplicationHost {
 
   /**
    * Returns whether every local replica votes, has replayed its log and keeps up with its leader,
-   * unless a move adds or removes it, or it belongs to the pending child of a split.
+   * unless a move adds or removes it, or it belongs to the pending child of a split. A node with a
+   * blocked read does not keep up.
    */
   public boolean isCaughtUp() {
     return host.placement.version() > 0
+        && !host.hasStalledRead()
         && localReplicas.listRecoveringGroups(/* includesJoining= */ false).stream()
             .allMatch(id -> host.placement.getGroup(id).isPending())
         && host.replicas.entrySet().stream()
@@ -382,6 +391,10 @@ public final class ReplicationHost {
   /** Describes what the local replicas wait for. Empty if all of them follow a leader. */
   public List<String> listWaitReasons() {
     return waitReasons.listReasons();
+  }
+
+  public StallDetector getStallDetector() {
+    return stallDetector;
   }
 
   /** Closes the connections and stops calling listeners. The caller closes the stores. */
@@ -447,8 +460,10 @@ public final class ReplicationHost {
     long now = host.loop.getNanoTime();
     long wallClockNanos = host.environment.wallClockNanos().getAsLong();
     host.clockEstimator.addSample(host.nodeId, now, wallClockNanos, host.loop.getNanoTime());
-    diskMonitor.tick();
-    boolean isDiskStalled = diskMonitor.isStalled();
+    host.diskMonitor.tick();
+    host.logReadMonitor.tick();
+    host.stateReadMonitor.tick();
+    boolean isDiskStalled = host.diskMonitor.isStalled();
     hasCaughtUp = hasCaughtUp || isCaughtUp();
     host.slowNodeDetector.setReplayingLog(
         !hasCaughtUp && host.replicas.values().stream().anyMatch(PartitionReplica::isReplayingLog));

@@ -1,7 +1,9 @@
 package dev.dockslip.engine.replication;
 
 import dev.dockslip.raft.Timeouts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -11,10 +13,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether this node's disk, CPU or links are so much slower than those of most peers that
- * it should lead nothing, or whether it is saturated while they have idle CPUs, so that it should
- * lead less. A fault or a load that all share therefore moves no partition. No safety property
- * depends on the result. See journal/slow-nodes.md.
+ * Decides whether this node's disk, CPU or links are so much slower than those of its peers that it
+ * should lead nothing, or whether it is saturated while they have idle CPUs, so that it should lead
+ * less. Peers that are unreachable, or that decline partitions themselves, are no alternative and
+ * do not count. A fault or a load that all share therefore moves no partition. No safety property
+ * depends on the result. See journal/slow-nodes.md and journal/starved-nodes.md.
  */
 final class SlowNodeDetector {
   /** An input with a call has three such delays, which exceed its latency goal of 100 ms. */
@@ -67,6 +70,7 @@ final class SlowNodeDetector {
   private final LeadershipShedder shedder;
   private final DelayWindow tickDelays;
   private final DelayWindow syncDelays;
+  private final Map<Integer, Long> declineNanosByPeerId = new HashMap<>();
   private long lastTickNanos;
 
   /** The log position whose fsync is being timed since {@link #syncStartNanos}, or null. */
@@ -81,6 +85,7 @@ final class SlowNodeDetector {
 
   private int idlePercent;
   private int stolenPercent;
+  private boolean isLoopLate;
   private boolean isReplayingLog;
   private boolean isCommittingResults;
   private long typicalDelayNanos;
@@ -96,8 +101,14 @@ final class SlowNodeDetector {
   /** The total time that a slow node must spend without its cause before it leads again. */
   private long holdNanos = MIN_HOLD_NANOS;
 
-  /** When the current hold ends, or else the earliest time at which the next one can start. */
+  /** When the current hold ends, or else the earliest time at which the node can be slow again. */
   private long holdEndNanos;
+
+  /** Whether the latest hold has ended recently, or its cause has outlasted it. */
+  private boolean isReturning;
+
+  /** Whether a returning node shows that it cannot carry a further partition. */
+  private boolean isReturnPaused;
 
   SlowNodeDetector(HostContext host) {
     this.host = host;
@@ -138,6 +149,18 @@ final class SlowNodeDetector {
     return link == null ? SpeedReport.IDLE : link.report;
   }
 
+  /** Returns whether {@code peerId} declines partitions, or has within {@code periodNanos}. */
+  boolean hasPeerDeclined(int peerId, long periodNanos) {
+    Long declineNanos = declineNanosByPeerId.get(peerId);
+    return getPeerReport(peerId).isSlow()
+        || (declineNanos != null && lastTickNanos - declineNanos < periodNanos);
+  }
+
+  /** Returns whether a cause other than its own load keeps this node from leading its share. */
+  boolean isImpaired() {
+    return isSlow() || (isStarved() && (state == State.SATURATED || isReturning));
+  }
+
   void setInputDelayed(boolean isDelayed) {
     isInputDelayed = isDelayed;
   }
@@ -167,12 +190,12 @@ final class SlowNodeDetector {
   SpeedReport createReport(int peerId) {
     LinkMeter meter = host.findLinkMeter(peerId);
     return new SpeedReport(
-        state != State.NORMAL || isReplayingLog,
+        state != State.NORMAL || isReturnPaused || isReplayingLog,
         hasSteppedDown(),
-        Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS,
+        isOverloaded(),
         isStarved(),
         isCommittingResults,
-        idlePercent,
+        getUsableIdlePercent(),
         TimeUnit.NANOSECONDS.toMillis(typicalDelayNanos),
         (long) ownBytesPerSecond / 1024,
         meter == null
@@ -209,6 +232,15 @@ final class SlowNodeDetector {
             .filter(meter -> nowNanos - meter.startNanos >= MIN_LINK_AGE_NANOS)
             .toList();
     updateReportedFigures(links, nowNanos);
+    host.getReplicationPeerIds().stream()
+        .filter(peerId -> getPeerReport(peerId).isSlow())
+        .forEach(peerId -> declineNanosByPeerId.put(peerId, nowNanos));
+    List<SpeedReport> peers =
+        links.stream()
+            .filter(link -> link.hasRecentReport(nowNanos))
+            .map(link -> link.report)
+            .filter(report -> !report.isSlow())
+            .toList();
 
     long cpuNanos = tickDelays.getLastingNanos(nowNanos);
     // An idle log keeps its old samples, after busy peers have replaced theirs of the same time.
@@ -225,23 +257,28 @@ final class SlowNodeDetector {
         Math.max(Math.max(cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
     hasNarrowLinks = linkNanos >= MIN_DELAY_NANOS;
     boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
-    boolean isSaturated = Integer.bitCount(delayedTickBits) >= MIN_SATURATED_TICKS;
+    // The longer that a starved node's commits take, the fewer ticks follow one.
+    boolean isSaturated =
+        isStarved() ? isOverloaded() : Integer.bitCount(delayedTickBits) >= MIN_SATURATED_TICKS;
     if (state != State.NORMAL) {
       boolean hasCause =
           isSlow()
-              ? isDelayed && haveMostPeers(links, report -> isFaster(report, delayNanos))
-              : isSaturated;
+              ? isDelayed && haveHalf(peers, report -> isFaster(report, delayNanos))
+              : isSaturated && havePeersIdleCpus(peers);
       // Input stops waiting with the last partition, but the stolen time does not.
-      hasCause |= isStarved() && haveMostPeers(links, report -> !report.isStarved());
+      hasCause |=
+          stolenPercent >= MIN_STOLEN_PERCENT && haveHalf(peers, report -> !report.isStarved());
       // A restart of the hold would never end it on a machine with brief recurring delays.
       holdEndNanos += hasCause ? elapsedNanos : 0;
-      continueHold(links, nowNanos);
+      continueHold(links, peers, nowNanos);
     }
-    if (isSlow() || (state == State.NORMAL && nowNanos - holdEndNanos < 0)) {
+    updateReturn(peers, nowNanos);
+    if (isSlow()) {
       return;
     }
     if (isDelayed
-        && haveMostPeers(links, report -> report.hasCapacity() && isFaster(report, delayNanos))) {
+        && (state == State.SATURATED || nowNanos - holdEndNanos >= 0)
+        && haveHalf(peers, report -> canCarryLoad(report) && isFaster(report, delayNanos))) {
       startHold(State.SLOW, nowNanos);
       LOGGER.warn(
           "Node {} is much slower than its peers, and leads nothing for at least {} s. Its event loop is {} ms late, its log takes {} ms to sync, and its links queue for {} ms",
@@ -251,9 +288,8 @@ final class SlowNodeDetector {
           TimeUnit.NANOSECONDS.toMillis(diskNanos),
           TimeUnit.NANOSECONDS.toMillis(linkNanos));
     } else if (isSaturated && state == State.SATURATED) {
-      shedder.shedPartitions(
-          peerId -> hasIdleCpus(getPeerReport(peerId)), /* keepsBusiest= */ !isStarved(), nowNanos);
-    } else if (isSaturated && haveMostPeers(links, this::hasIdleCpus)) {
+      shedder.shedPartitions(peerId -> hasIdleCpus(getPeerReport(peerId)), isStarved(), nowNanos);
+    } else if (isSaturated && havePeersIdleCpus(peers)) {
       startHold(State.SATURATED, nowNanos);
       LOGGER.warn(
           "Node {} is saturated with {}% of its CPU time idle, and hands partitions to peers that have more",
@@ -261,8 +297,38 @@ final class SlowNodeDetector {
     }
   }
 
+  /** A CPU quota shows in the lateness of the event loop, and not in the stolen time. */
   private boolean isStarved() {
-    return stolenPercent >= MIN_STOLEN_PERCENT;
+    return stolenPercent >= MIN_STOLEN_PERCENT || isLoopLate;
+  }
+
+  private boolean isLeading() {
+    return host.replicas.values().stream()
+        .anyMatch(replica -> replica.getLeaderId() == host.nodeId);
+  }
+
+  private int getUsableIdlePercent() {
+    return isLoopLate ? 0 : idlePercent;
+  }
+
+  private boolean isOverloaded() {
+    return Integer.bitCount(delayedTickBits) >= MIN_OVERLOADED_TICKS;
+  }
+
+  /**
+   * After a hold, the partitions return one after another. That pauses while this node does not
+   * keep up with those that it has, unless its peers are no better off.
+   */
+  private void updateReturn(List<SpeedReport> peers, long nowNanos) {
+    boolean isStarvedAlone = isStarved() && haveHalf(peers, report -> !report.isStarved());
+    isReturning &= nowNanos - holdEndNanos < RELAPSE_NANOS || isStarvedAlone;
+    isReturnPaused =
+        isReturning
+            && (isStarvedAlone
+                ? (isLoopLate && isLeading())
+                    || isOverloaded()
+                    || host.replicas.values().stream().anyMatch(PartitionReplica::hasApplyBacklog)
+                : isOverloaded() && haveHalf(peers, SpeedReport::hasCapacity));
   }
 
   private void sampleDelays(long nowNanos) {
@@ -282,6 +348,7 @@ final class SlowNodeDetector {
   }
 
   private void updateReportedFigures(List<LinkMeter> links, long nowNanos) {
+    isLoopLate = tickDelays.getMedianNanos(nowNanos) >= MIN_DELAY_NANOS;
     typicalDelayNanos =
         Math.max(
             Math.max(tickDelays.getMedianNanos(nowNanos), syncDelays.getMedianNanos(nowNanos)),
@@ -311,18 +378,24 @@ final class SlowNodeDetector {
               : MIN_HOLD_NANOS;
     }
     state = newState;
+    isReturning = false;
     overloadedTickCount = 0;
     holdEndNanos = nowNanos + holdNanos;
   }
 
   /** A slow leader is better than peers that are down, or that cannot carry its load. */
-  private void continueHold(List<LinkMeter> links, long nowNanos) {
-    boolean hasCapacity = haveMostPeers(links, SlowNodeDetector::canCarryLoad);
+  private void continueHold(List<LinkMeter> links, List<SpeedReport> peers, long nowNanos) {
+    boolean hasCapacity = haveHalf(peers, SlowNodeDetector::canCarryLoad);
     overloadedTickCount = Math.max(0, overloadedTickCount + (hasCapacity ? -1 : 1));
     if (overloadedTickCount > MAX_OVERLOADED_TICKS) {
       endHold("its peers are overloaded", nowNanos + holdNanos);
-    } else if (!isMajority(links.size())) {
-      endHold("half or more of its peers are unreachable", nowNanos);
+    } else if (!isSlow()
+        && !isStarved()
+        && links.stream().anyMatch(link -> link.report.isStarved())
+        && peers.stream().allMatch(SpeedReport::isStarved)) {
+      endHold("its peers are short of CPU time", nowNanos);
+    } else if (links.isEmpty()) {
+      endHold("its peers are unreachable", nowNanos);
     } else if (nowNanos - holdEndNanos >= 0) {
       endHold("it is no longer much slower than its peers", nowNanos);
     }
@@ -330,13 +403,18 @@ final class SlowNodeDetector {
 
   private void endHold(String reason, long nextHoldNanos) {
     state = State.NORMAL;
+    isReturning = true;
     holdEndNanos = nextHoldNanos;
     LOGGER.info("Node {} may lead again, because {}", host.nodeId, reason);
   }
 
-  /** Both ends of a bad link see its delay, but only the faulty node sees it on most links. */
+  /**
+   * Both ends of a bad link see its delay, but only the faulty node sees it on most links. A
+   * starved peer answers late on any link.
+   */
   private long findDelayOfMostLinks(List<LinkMeter> links, ToLongFunction<LinkMeter> delay) {
-    long[] sortedDelays = links.stream().mapToLong(delay).sorted().toArray();
+    long[] sortedDelays =
+        links.stream().filter(link -> !link.report.isStarved()).mapToLong(delay).sorted().toArray();
     return isMajority(sortedDelays.length)
         ? sortedDelays[sortedDelays.length - 1 - host.getReplicationPeerIds().size() / 2]
         : 0;
@@ -346,13 +424,25 @@ final class SlowNodeDetector {
     return 2 * peerCount > host.getReplicationPeerIds().size();
   }
 
-  private boolean haveMostPeers(List<LinkMeter> links, Predicate<SpeedReport> condition) {
-    return isMajority(links.stream().filter(link -> condition.test(link.report)).count());
+  private static boolean haveHalf(List<SpeedReport> peers, Predicate<SpeedReport> condition) {
+    return !peers.isEmpty() && 2 * peers.stream().filter(condition).count() >= peers.size();
+  }
+
+  /** Requires a majority, so that two nodes near their limit do not both shed to the third. */
+  private boolean havePeersIdleCpus(List<SpeedReport> peers) {
+    return 2 * peers.stream().filter(this::hasIdleCpus).count()
+        > peers.stream().filter(report -> !report.isStarved()).count();
   }
 
   private boolean hasIdleCpus(SpeedReport report) {
-    return report.hasCapacity()
-        && report.idlePercent() - idlePercent >= MIN_IDLE_PERCENT_DIFFERENCE;
+    return canTakePartitions(report)
+        && !report.isStarved()
+        && report.idlePercent() - getUsableIdlePercent() >= MIN_IDLE_PERCENT_DIFFERENCE;
+  }
+
+  /** A peer's commits wait for a starved follower if its other one is starved too, or down. */
+  private boolean canTakePartitions(SpeedReport report) {
+    return isStarved() ? canCarryLoad(report) : report.hasCapacity();
   }
 
   /** Input that waits beside idle CPUs may be waiting for this node. */

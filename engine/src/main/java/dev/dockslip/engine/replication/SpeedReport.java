@@ -9,7 +9,7 @@ import dev.dockslip.protocol.ByteWriter;
  * @param isSlow whether the sender should be given no partition
  * @param hasSteppedDown whether it has just stepped down, so that its queued appends are obsolete
  * @param isOverloaded whether its input waits
- * @param isStarved whether its host withholds much of its CPU time
+ * @param isStarved whether it is denied much of its CPU time
  * @param isCommittingResults whether it shuts down, and an election would lose results of calls
  * @param idlePercent the idle time of its CPUs, or 0 if that is unknown
  * @param delayMillis the typical delay of the sender's disk, CPU or links, whichever is longest

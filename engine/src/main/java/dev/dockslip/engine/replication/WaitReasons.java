@@ -38,6 +38,10 @@ final class WaitReasons {
     if (host.isDiskSpaceLow) {
       reasons.add(Response.NodeStatus.LOW_DISK_REASON);
     }
+    reasons.addAll(listDiskStalls(host));
+    if (host.slowNodeDetector.isImpaired()) {
+      reasons.add(ReplicationHost.SLOW_NODE_REASON);
+    }
     if (host.retainedCopies.values().stream().anyMatch(RetainedCopy::hasDiverged)) {
       reasons.add(ReplicationHost.DIVERGED_COPY_REASON);
     }
@@ -53,6 +57,20 @@ final class WaitReasons {
             groupsByReason.computeIfAbsent(copy.describeWait(), _ -> new ArrayList<>()).add(group));
     groupsByReason.forEach((reason, groups) -> reasons.add(formatGroups(groups) + ": " + reason));
     return reasons;
+  }
+
+  static List<String> listDiskStalls(HostContext host) {
+    List<String> stalls = new ArrayList<>();
+    if (host.diskMonitor.isStalled()) {
+      stalls.add(ReplicationHost.LOG_STALL_REASON);
+    }
+    if (host.logReadMonitor.isStalled()) {
+      stalls.add("a read of its log does not complete");
+    }
+    if (host.stateReadMonitor.isStalled()) {
+      stalls.add("a read of its state store does not complete");
+    }
+    return stalls;
   }
 
   private @Nullable String findReason(Placement.Partition group) {
@@ -105,7 +123,7 @@ final class WaitReasons {
         };
   }
 
-  private static String formatGroups(List<Integer> groups) {
+  static String formatGroups(List<Integer> groups) {
     List<Integer> partitions =
         groups.stream().filter(id -> id != Placement.CONTROL_GROUP_ID).toList();
     if (partitions.isEmpty()) {

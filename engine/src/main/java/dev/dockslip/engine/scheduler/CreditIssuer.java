@@ -33,6 +33,9 @@ public final class CreditIssuer {
   /** The goal for an input's latency. A shorter queue would make the batches smaller. */
   public static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Credit keeps the mean commit latency of a saturated partition above this. */
+  public static final long SATURATED_LATENCY_NANOS = TARGET_QUEUE_NANOS * 2 / 3;
+
   /** The delay that HTTP asks of a refused caller. Waiting in the queue is faster up to that. */
   private static final long MAX_SINGLE_EVENT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 

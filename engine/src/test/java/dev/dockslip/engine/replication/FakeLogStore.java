@@ -3,6 +3,7 @@ package dev.dockslip.engine.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.ReadTracker;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
@@ -43,6 +44,7 @@ final class FakeLogStore implements LogStore {
   }
 
   private final FakeClock clock;
+  private final ReadTracker readTracker = new ReadTracker();
   private final Contents durable;
   private final Contents current;
   private final Condition condition;
@@ -80,6 +82,11 @@ final class FakeLogStore implements LogStore {
     for (; durable.position < position; durable.position++) {
       unsyncedWrites.removeFirst().accept(durable);
     }
+  }
+
+  @Override
+  public ReadTracker getReadTracker() {
+    return readTracker;
   }
 
   @Override

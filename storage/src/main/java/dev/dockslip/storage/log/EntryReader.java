@@ -1,6 +1,7 @@
 package dev.dockslip.storage.log;
 
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.ReadTracker;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,6 +27,8 @@ final class EntryReader {
       return address + bytes;
     }
   }
+
+  final ReadTracker readTracker = new ReadTracker();
 
   private final SegmentChain segments;
   private final IoScheduler scheduler;
@@ -122,6 +125,7 @@ final class EntryReader {
     Segment segment = run.getFirst().segment();
     long startAddress = run.getFirst().address() / blockBytes * blockBytes;
     int byteCount = (int) (run.getLast().getEndAddress() - startAddress);
+    ReadTracker.Epoch epoch = readTracker.startRead();
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = Blocks.allocateBuffer(arena, byteCount, blockBytes);
       segment.file.handle().read(startAddress - segment.startAddress, buffer);
@@ -136,6 +140,8 @@ final class EntryReader {
         failure.addSuppressed(deletionFailure);
       }
       throw failure;
+    } finally {
+      epoch.finishRead();
     }
     return byteCount;
   }

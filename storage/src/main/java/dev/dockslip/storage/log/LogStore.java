@@ -1,5 +1,6 @@
 package dev.dockslip.storage.log;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,9 @@ public interface LogStore extends AutoCloseable {
 
   /** Returns the number of completed fsyncs. A write needs several to become durable. */
   long getSyncCount();
+
+  /** Returns the tracker of the reads of entries. */
+  ReadTracker getReadTracker();
 
   /** Returns the bytes written but not yet durable, for backpressure. */
   long getUnsyncedBytes();

@@ -1,6 +1,7 @@
 package dev.dockslip.storage.log;
 
 import dev.dockslip.storage.disk.Disk;
+import dev.dockslip.storage.disk.ReadTracker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -163,6 +164,11 @@ public final class WriteAheadLog implements LogStore {
           "a payload of %d bytes exceeds the limit of %d"
               .formatted(payload.length, MAX_PAYLOAD_BYTES));
     }
+  }
+
+  @Override
+  public ReadTracker getReadTracker() {
+    return reader.readTracker;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -18,6 +19,7 @@ public final class InMemoryStateStore implements StateStore {
   private static final KeyHasher KEY_HASHER = new KeyHasher(0);
 
   private final Map<Integer, Generation> generations = new TreeMap<>();
+  private final ReadTracker readTracker = new ReadTracker();
   private final LongAdder writtenRowCount = new LongAdder();
 
   /** Returns the puts and deletions of all checkpoints so far. */
@@ -32,6 +34,11 @@ public final class InMemoryStateStore implements StateStore {
         (partition, generation) ->
             copy.generations.put(partition, new Generation(generation.version)));
     return copy;
+  }
+
+  @Override
+  public ReadTracker getReadTracker() {
+    return readTracker;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** A reference to a {@link Generation}. Each running operation holds another one. */
 final class RocksDbPartitionStore implements PartitionStore {
   private final Generation generation;
+  private final ReadTracker readTracker;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  RocksDbPartitionStore(Generation generation) {
+  RocksDbPartitionStore(Generation generation, ReadTracker readTracker) {
+    this.readTracker = readTracker;
     this.generation = generation;
     retainGeneration();
   }
@@ -17,9 +20,11 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public byte @Nullable [] get(byte[] key) {
     retainGeneration();
+    ReadTracker.Epoch epoch = readTracker.startRead();
     try {
       return generation.get(key);
     } finally {
+      epoch.finishRead();
       generation.release();
     }
   }
@@ -27,9 +32,11 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     retainGeneration();
+    ReadTracker.Epoch epoch = readTracker.startRead();
     try {
       generation.scan(prefix, RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY), visitor);
     } finally {
+      epoch.finishRead();
       generation.release();
     }
   }
@@ -52,9 +59,11 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public List<byte[]> listPointKeys(long position, int minCount) {
     retainGeneration();
+    ReadTracker.Epoch epoch = readTracker.startRead();
     try {
       return generation.listPointKeys(position, minCount);
     } finally {
+      epoch.finishRead();
       generation.release();
     }
   }

@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ public final class RocksDbStateStore implements StateStore {
   private static final int MIGRATION_CHUNK_BYTES = 1 << 20;
 
   private final Database database;
+  private final ReadTracker readTracker = new ReadTracker();
 
   /** Holds one reference to each generation. */
   private final Map<Integer, Generation> currentGenerations = new ConcurrentHashMap<>();
@@ -62,9 +64,14 @@ public final class RocksDbStateStore implements StateStore {
   }
 
   @Override
+  public ReadTracker getReadTracker() {
+    return readTracker;
+  }
+
+  @Override
   public synchronized PartitionStore openPartition(int partition) {
     return new RocksDbPartitionStore(
-        currentGenerations.computeIfAbsent(partition, this::createGeneration));
+        currentGenerations.computeIfAbsent(partition, this::createGeneration), readTracker);
   }
 
   @Override
@@ -188,7 +195,7 @@ public final class RocksDbStateStore implements StateStore {
     generation.ingestFiles(files, checkpoint);
     generation.loadPointRows();
     makeCurrent(generation);
-    return new RocksDbPartitionStore(generation);
+    return new RocksDbPartitionStore(generation, readTracker);
   }
 
   private Generation createGeneration(int partition) {

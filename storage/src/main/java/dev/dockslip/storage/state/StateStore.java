@@ -1,5 +1,6 @@
 package dev.dockslip.storage.state;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import java.util.List;
 
 /** The checkpointed rows of all partitions of a node. Thread-safe; methods block on the disk. */
@@ -18,6 +19,9 @@ public interface StateStore extends AutoCloseable {
    * crash before then restores them.
    */
   void deletePartition(int partition);
+
+  /** Returns the tracker of the reads of rows. Does not block. */
+  ReadTracker getReadTracker();
 
   @Override
   void close();

@@ -7,6 +7,7 @@ import static dev.dockslip.storage.state.TestRows.writeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -294,7 +295,7 @@ final class DiskSpaceTest {
     generation = Generation.open(database, database.initialColumnFamilies.getFirst());
     generation.loadCheckpoint();
     generation.loadPointRows();
-    store = new RocksDbPartitionStore(generation);
+    store = new RocksDbPartitionStore(generation, new ReadTracker());
   }
 
   private Database openDatabase() {

@@ -6,7 +6,6 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.protocol.Placement.MemberState;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,15 +62,13 @@ class SaturatedHandoverTest extends LoadScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "J36", message = "timeout after .* has no replica")
   void moveOfASaturatedPartitionToATargetWithSlowCheckpointsEnds() {
     assertMoveEnds(CHECKPOINT_DELAY.multipliedBy(3));
   }
 
   @Test
-  @ExpectedFailure(bugs = "J36", message = "time until the split has started")
   void splitOfASaturatedPartitionStartsAlthoughAReplicaLags() {
-    startSaturatedCluster();
+    Load load = startSaturatedCluster();
     setCheckpointDelay(findFollowers().getFirst(), CHECKPOINT_DELAY.multipliedBy(16));
     runFor(Duration.ofSeconds(10));
 
@@ -83,6 +80,14 @@ class SaturatedHandoverTest extends LoadScenario {
                     .getClusterAdmin()
                     .startSplit(SplitScenario.MIDDLE_HASH)
                     .handle((_, failure) -> failure == null)));
+    waitUntil(
+        "the split has finished",
+        () ->
+            cluster.findNewestPlacement().partitions().stream()
+                    .filter(partition -> !partition.isPending())
+                    .count()
+                == 2);
+    assertEveryInputIsProcessed(load);
   }
 
   @ParameterizedTest

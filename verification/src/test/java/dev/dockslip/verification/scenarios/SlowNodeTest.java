@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.replication.CpuSample;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.LeaseMonitor;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -249,7 +248,6 @@ class SlowNodeTest extends LoadScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "J10", message = "partitions of the starved node")
   void starvedNodeShedsToItsIdlePeerWhileTheThirdNodeIsDown() {
     partitionCount = 12;
     startLoad();
@@ -266,7 +264,105 @@ class SlowNodeTest extends LoadScenario {
 
     assertThat(countLedPartitions(node))
         .as("partitions of the starved node")
-        .isLessThan(initialCount);
+        .isLessThan(initialCount)
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_DISK", "CPU_QUOTA"})
+  void slowNodeHandsOverWhileTheThirdNodeIsDown(Fault fault) {
+    startLoad();
+    SimulatedNode node = findLeader();
+    SimulatedNode peer = findFollowers().getFirst();
+    findFollowers().getLast().losePower();
+    runFor(MAX_HANDOVER_DURATION);
+    // The peer's commits need the slow node, so only its idle time shows its capacity.
+    peer.repeatCpuSample(new CpuSample(60, 0));
+
+    setFault(fault, node, true);
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(node)).isZero();
+    assertLeadersStay();
+  }
+
+  @Test
+  void twoThrottledNodesHandOverToTheThird() {
+    startLoad();
+    SimulatedNode healthy = findLeader();
+    cluster.getNodes().forEach(each -> each.repeatCpuSample(new CpuSample(60, 0)));
+
+    findFollowers().forEach(node -> setFault(Fault.CPU_QUOTA, node, true));
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(healthy)).isEqualTo(partitionCount);
+    assertLeadersStay();
+  }
+
+  @Test
+  void twoStarvedNodesShedToTheThird() {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode healthy = findLeader();
+    healthy.repeatCpuSample(new CpuSample(60, 0));
+
+    findFollowers().forEach(SlowNodeTest::starveNode);
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(healthy)).isEqualTo(partitionCount);
+    assertLeadersStay();
+  }
+
+  @Test
+  void holdOfASaturatedNodeEndsWhenItsPeersAreStarved() {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode node = findLeader();
+    List<SimulatedNode> peers = findFollowers();
+    peers.forEach(peer -> peer.repeatCpuSample(new CpuSample(90, 0)));
+    node.repeatCpuSample(new CpuSample(40, 0));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5));
+    waitUntil("the node is held as slow", node::isHeldAsSlow);
+
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 1000));
+    peers.forEach(SlowNodeTest::starveNode);
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(node)).isEqualTo(partitionCount);
+  }
+
+  @Test
+  void starvationOfAllNodesMovesNothing() {
+    partitionCount = 12;
+    startLoad();
+
+    cluster.getNodes().forEach(SlowNodeTest::starveNode);
+
+    assertLeadersStay();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 4", "true, 1"})
+  void partitionsReturnOneAtATimeWhileTheNodeKeepsUp(boolean relapses, int expectedMaxCount) {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode node = findLeader();
+    cluster.getNodes().forEach(each -> each.repeatCpuSample(new CpuSample(60, 0)));
+    starveNode(node);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+    node.repeatCpuSample(new CpuSample(0, 0));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ relapses ? 5 : 1000));
+
+    waitUntil("the node leads again", () -> countLedPartitions(node) > 0);
+    long maxCount = 0;
+    for (int second = 0; second < 10; second++) {
+      long previousCount = countLedPartitions(node);
+      runFor(Duration.ofSeconds(1));
+      assertThat(countLedPartitions(node)).isLessThanOrEqualTo(previousCount + 1);
+      maxCount = Math.max(maxCount, countLedPartitions(node));
+    }
+
+    assertThat(maxCount).isEqualTo(expectedMaxCount);
   }
 
   @Test
@@ -284,6 +380,17 @@ class SlowNodeTest extends LoadScenario {
     assertThat(countLedPartitions(node)).isZero();
     cluster.getNodes().forEach(each -> each.repeatCpuSample(new CpuSample(30, 50)));
     waitUntil("the node leads again", () -> countLedPartitions(node) == 1);
+  }
+
+  private static void starveNode(SimulatedNode node) {
+    node.repeatCpuSample(new CpuSample(0, 50));
+    node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5));
+  }
+
+  private void assertLeadersStay() {
+    List<Long> terms = listTerms();
+    runFor(Duration.ofSeconds(20));
+    assertThat(listTerms()).isEqualTo(terms);
   }
 
   private static SimulatedWorkerScheduler.Costs createCosts(int capacityPerSecond) {

@@ -3,13 +3,15 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.engine.limit.EngineLimits;
-import dev.dockslip.testsupport.ExpectedFailure;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Reads of the leader's state store block, while its log and its followers keep working. */
 class StateReadStallTest extends SimulatedScenario {
+  private static final String READ_STALL = "a read of its state store does not complete";
+
   StateReadStallTest() {
     EngineLimits limits = nodeSettings.limits();
     // Every load then runs on a scan thread, as it does after a read that has waited for the disk.
@@ -29,18 +31,45 @@ class StateReadStallTest extends SimulatedScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "REPLICA-F1", message = "inputs processed during the stall")
   void leaderWithBlockedReadsHandsOver() {
     startCluster();
     processEvents(createNames("before", 40), "event");
 
-    findLeader().stallStateReads(TimeUnit.MINUTES.toNanos(1));
+    SimulatedNode stalled = findLeader();
+    stalled.stallStateReads(TimeUnit.MINUTES.toNanos(1));
     var outcomes = createNames("cold", 40).stream().map(key -> submitEvent(key, "event")).toList();
-    runFor(Duration.ofSeconds(15));
+    runFor(Duration.ofSeconds(3));
 
     assertThat(outcomes.stream().filter(outcome -> outcome.isDone()).count())
         .as("inputs processed during the stall")
         .isEqualTo(outcomes.size());
     awaitProcessed(outcomes);
+    assertThat(stalled.isReady()).isFalse();
+    assertThat(stalled.listWaitReasons()).contains(READ_STALL);
+    waitUntil("the node leads again", () -> findLeader().equals(stalled));
+  }
+
+  @Test
+  void stallIsReportedWithItsCauseAfterFiveSeconds() {
+    startCluster();
+    processEvents(createNames("before", 40), "event");
+    SimulatedNode node = findLeader();
+    assertThat(node.sampleStalls()).isEmpty();
+    runFor(Duration.ofSeconds(6));
+    assertThat(node.sampleStalls()).as("stalls of an idle node").isEmpty();
+    cluster.getNodes().forEach(each -> each.stallStateReads(TimeUnit.SECONDS.toNanos(30)));
+
+    var outcomes = createNames("cold", 40).stream().map(key -> submitEvent(key, "event")).toList();
+    runFor(Duration.ofSeconds(10));
+    SimulatedNode lastLeader = findLeader();
+    for (int second = 0; second < 5; second++) {
+      assertThat(lastLeader.sampleStalls()).isEmpty();
+      runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(lastLeader.sampleStalls())
+        .containsExactly("partitions [0]: requests are queued", READ_STALL);
+    awaitProcessed(outcomes);
+    assertThat(lastLeader.sampleStalls()).isEmpty();
   }
 }

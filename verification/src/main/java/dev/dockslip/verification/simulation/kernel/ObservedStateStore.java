@@ -3,6 +3,7 @@ package dev.dockslip.verification.simulation.kernel;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.storage.disk.ReadTracker;
 import dev.dockslip.storage.state.Checkpoint;
 import dev.dockslip.storage.state.KeyHasher;
 import dev.dockslip.storage.state.PartitionStore;
@@ -22,6 +23,11 @@ record ObservedStateStore(StateStore delegate, Simulator simulator, int maxChunk
     implements StateStore {
   /** Most checkpoints are not audited, so that the work per checkpoint averages this many rows. */
   private static final int AUDITED_ROWS_PER_CHECKPOINT = 10;
+
+  @Override
+  public ReadTracker getReadTracker() {
+    return delegate.getReadTracker();
+  }
 
   @Override
   public PartitionStore openPartition(int partition) {

@@ -14,6 +14,7 @@ import dev.dockslip.engine.replication.CpuSample;
 import dev.dockslip.engine.replication.LogTrust;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.engine.replication.ReplicationHost;
+import dev.dockslip.engine.replication.StallDetector;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -378,6 +379,11 @@ public final class SimulatedNode {
     }
   }
 
+  /** See {@link StallDetector#sampleStalls}. */
+  public List<String> sampleStalls() {
+    return requireNonNull(node).getReplication().getStallDetector().sampleStalls();
+  }
+
   /** Returns whether a real node would now exit, after {@link #startHandover}. */
   public boolean isShutdownComplete() {
     return isRunning() && requireNonNull(node).getShutdown().isComplete();
@@ -429,7 +435,7 @@ public final class SimulatedNode {
             new ObservedStateStore(
                 storage.stateStore(), simulator, configuration.snapshotChunkBytes()),
             process.createThreadPool(this::drawStateStoreLatencyNanos),
-            process.createThreadPool(this::drawStateReadLatencyNanos),
+            task -> runStateRead(process, task),
             new SimulatedWorkerScheduler(
                 simulator,
                 process,
@@ -522,9 +528,13 @@ public final class SimulatedNode {
         + drawDiskLatencyNanos();
   }
 
-  private long drawStateReadLatencyNanos() {
-    return Math.max(0, stateReadsStalledUntilNanos - simulator.getNowNanos())
-        + drawDiskLatencyNanos();
+  /** A stalled task counts as a blocked read, although its reads run only at its end. */
+  private void runStateRead(SimulatedProcess process, Runnable task) {
+    long stallNanos = Math.max(0, stateReadsStalledUntilNanos - simulator.getNowNanos());
+    if (stallNanos > 0) {
+      simulator.schedule(stallNanos, storage.stateStore().getReadTracker().startRead()::finishRead);
+    }
+    process.schedule(stallNanos + drawDiskLatencyNanos(), task);
   }
 
   private void handleError(Throwable error) {

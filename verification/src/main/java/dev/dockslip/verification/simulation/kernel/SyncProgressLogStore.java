@@ -1,5 +1,6 @@
 package dev.dockslip.verification.simulation.kernel;
 
+import dev.dockslip.storage.disk.ReadTracker;
 import dev.dockslip.storage.log.LogStore;
 import dev.dockslip.storage.log.PartitionLog;
 import java.util.function.LongSupplier;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 record SyncProgressLogStore(LogStore delegate, LongSupplier extraSyncCount, SyncTimer syncTimer)
     implements LogStore {
+  @Override
+  public ReadTracker getReadTracker() {
+    return delegate.getReadTracker();
+  }
+
   @Override
   public long getSyncCount() {
     return delegate.getSyncCount() + extraSyncCount.getAsLong();
