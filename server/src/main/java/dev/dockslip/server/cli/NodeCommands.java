@@ -65,16 +65,7 @@ final class NodeCommands {
             AsyncStandardError.awaitDrained();
           };
       TerminationSignals.runBeforeExit(shutdown);
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread(
-                  () -> {
-                    // After a signal, the cause is known already. Otherwise, generated code has
-                    // called exit.
-                    RunningInputs.getLatestOpened().recordCause(RunningInputs.Cause.SELF_INFLICTED);
-                    shutdown.run();
-                  },
-                  "shutdown"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> handleExit(shutdown), "shutdown"));
       ThrashingDetector.startThread(Server::haltForExhaustedHeap);
       AotCacheBuilder.startIfRequested();
       printResult("Started the node of " + configurationFile);
@@ -104,6 +95,18 @@ final class NodeCommands {
             Runtime.getRuntime().halt(DockslipServer.FATAL_EXIT_STATUS);
           }
         }
+      }
+    }
+
+    /**
+     * After a signal, the node is closed already. Otherwise a run may have called {@code exit} from
+     * generated code, and a handover would pass its input on to every other node.
+     */
+    private static void handleExit(Runnable shutdown) {
+      RunningInputs inputs = RunningInputs.getLatestOpened();
+      inputs.recordCause(RunningInputs.Cause.SELF_INFLICTED);
+      if (!inputs.hasRun()) {
+        shutdown.run();
       }
     }
 

@@ -12,6 +12,8 @@ public final class HeapReserve {
   /** At least eight of G1's regions. */
   static final int BYTE_COUNT = Math.clamp(HeapUsage.MAX_BYTES / 128, 8 << 20, 256 << 20);
 
+  private static final FreeRegions FREE_REGIONS = new FreeRegions();
+
   private static SoftReference<byte[]> reserve = new SoftReference<>(new byte[0]);
 
   /** Cleared together with {@link #reserve}, and read without a write to a timestamp. */
@@ -49,6 +51,12 @@ public final class HeapReserve {
   }
 
   private static boolean isHeapNearlyFull() {
-    return HeapUsage.getUsedBytes() > HeapUsage.MAX_BYTES - 4L * BYTE_COUNT;
+    long minFreeBytes = 4L * BYTE_COUNT;
+    long usedBytes = HeapUsage.getUsedBytes();
+    // The used bytes omit the end of each region that no further array fits in, which is under
+    // half.
+    return usedBytes > HeapUsage.MAX_BYTES - minFreeBytes
+        || (usedBytes > HeapUsage.MAX_BYTES / 2 - minFreeBytes
+            && FREE_REGIONS.areFewerThan(minFreeBytes));
   }
 }

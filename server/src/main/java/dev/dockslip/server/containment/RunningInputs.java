@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 
 /**
  * A memory-mapped file with the hashes of the inputs that the node's threads are running. It
@@ -137,6 +138,12 @@ public final class RunningInputs {
       }
     }
     recordCause(Cause.UNRELATED);
+  }
+
+  /** Returns whether the file lists a run. */
+  public boolean hasRun() {
+    return LongStream.range(1, Math.min(usedLineCount.get(), file.byteSize() / LINE_BYTES))
+        .anyMatch(line -> file.get(JAVA_LONG, line * LINE_BYTES) != 0);
   }
 
   /** Returns a slot for the calling thread's runs. If none is free, it records nothing. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
 import dev.dockslip.server.logging.AsyncStandardError;
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +39,22 @@ class HeapReserveTest {
     }
   }
 
+  static final class RequestOversizedArray {
+    private RequestOversizedArray() {}
+
+    public static void main(String[] arguments) {
+      HeapReserve.restoreIfFreed();
+      for (long bytes = 0; bytes < HeapUsage.MAX_BYTES / 3 * 2; bytes += 1024) {
+        ARRAYS.add(new byte[1024]);
+      }
+      try {
+        ARRAYS.add(new byte[1 << 30]);
+      } catch (OutOfMemoryError _) {
+        System.out.println("exhausted: " + HeapReserve.isHeapExhausted());
+      }
+    }
+  }
+
   static final class ReportWithFullHeap {
     static Object @Nullable [] head;
 
@@ -70,9 +85,15 @@ class HeapReserveTest {
 
   /** Regions have 1 MiB, of which these arrays leave a third unused. */
   @Test
-  @ExpectedFailure(bugs = "CI-F7", message = "OutOfMemoryError")
   void exhaustionOfAFragmentedHeapIsReportedBeforeTheJvmThrows() {
     assertExhaustionIsReported(/* arrayKibibytes= */ 350);
+  }
+
+  @Test
+  void oversizedArrayBesideMuchLiveDataIsNoExhaustion() {
+    assertThat(runMainClass(RequestOversizedArray.class, "-Xmx256m"))
+        .content()
+        .contains("exhausted: false");
   }
 
   private void assertExhaustionIsReported(int arrayKibibytes) {
