@@ -12,7 +12,7 @@ write, and the client resends the input to the next leader.
 | --- | --- | --- |
 | Handlers in a child process | none | A hand-off per event costs 80 µs ([scheduling](handler-scheduling.md)) |
 | Rerun inherited detached runs in a child JVM | one | Misses every death before detachment. After any failover, innocent slow keys would wait for a second instance of the application to start |
-| Record the running key in a memory-mapped file | two or more | The node reads it after its restart, and the successor dies within a second |
+| Record the running key in a memory-mapped file | two or more | The node reads it after its restart, and the successor dies within a second. Built later, to [end crash loops](crash-evidence.md) |
 | Limit the bytes that one run allocates | none | A correct handler can create gigabytes of garbage |
 | **Rewrite the application's classes, and sample the heap** | none | Exits, and memory that application code retains |
 | **Commit the pause while the run continues** | at most one | Loops inside the JDK, and native crashes |

@@ -1,4 +1,4 @@
-# CI-F7: a handler that filled the heap stopped its node, without a log line (open, apart from that line)
+# CI-F7: a handler that filled the heap stopped its node, without a log line
 
 **Found** during development. In one short `poison` scenario on two busy cores, a node exited with status 70 while it probably ran the
 handler that retains arrays of 64 KiB. It left no evidence, so we infer that the defect below was the cause.
@@ -23,7 +23,7 @@ allocates next, and a thread of the node halts the process. Logging that error n
 
 **Rejected by reasoning.** Only lowering the threshold: a node with that much live data would never restore its reserve, and would keep stopping correct handlers.
 
-**Test.** `HeapReserveTest`. Its arrays of 350 KiB are the expected failure.
+**Test.** `HeapReserveTest`. Its arrays of 350 KiB failed before the second fix.
 
 On three nodes with two busy cores and the guard's thread at idle priority, we sent arrays of 350 KiB. Without the attempt, the handler used up the freed
 memory, and none of three runs paused the key for its memory: two had not paused it after 45 s, and one counted three lost leaders.
@@ -31,3 +31,8 @@ With it, four of four paused it within 17 s. The exit itself did not recur in 12
 
 **Why it was undone.** An oversized array frees the reserve too. An independent audit kept 332 of 512 MiB live, and sent one input that requested 1,000 MiB. With the attempt, 57 correct
 keys paused, 54 of them with an unknown call outcome (SPILL-F1). Without it, only the faulty key did. That is worse than the exit of one node, whose partitions fail over.
+
+**Second fix.** The used bytes cannot tell a fragmented heap from one with much live data, but the free regions can. G1 reports no count of them. However, it gives the young generation
+less than its minimum size only if no further region is free, and that size is reported (`FreeRegions`). `HeapReserveTest.oversizedArrayBesideMuchLiveDataIsNoExhaustion` covers the case that undid the first attempt.
+
+**Limit.** From heaps of about 7 GiB on, the reserve itself exceeds that minimum, so the signal comes later or not at all. If the node then exits, [crash evidence](../crash-evidence.md) pauses the key.

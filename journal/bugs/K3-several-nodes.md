@@ -1,6 +1,6 @@
 # K3: one input can stop several nodes
 
-Known from the documented limits. Four of its causes are fixed, and three are open.
+Known from the documented limits. Six of its causes are fixed, and one is open. A model developer repeated the crash loop on real nodes.
 
 | cause | result |
 | --- | --- |
@@ -8,9 +8,9 @@ Known from the documented limits. Four of its causes are fixed, and three are op
 | The node exited at 8,192 abandoned runs | Fixed: those key types wait, and the others continue (`RunAdmissionTest`). The cost is that they need a restart, which the exit used to cause |
 | `abort()` in native code | Fixed: [ARCHIVE-F2](ARCHIVE-F2-native-abort.md) |
 | A planned handover between a verdict and the leader's next tick dropped the verdict | Fixed: the last entry passes it on (`QuarantineTest.plannedHandoverPassesOnAViolationThatIsNotRecordedYet`). The key's error then lacks the details |
-| Runs under 100 ms are not counted | Open: `QuarantineTest.inputThatEndsEachLeaderAtOnceIsQuarantined` is an expected failure |
-| Service functions are not counted | Open, and not attempted |
-| Leadership is lost before a quarantine commits | Open: `QuarantineTest.inputThatCrashesADeposedLeaderIsNotRunAgain` is an expected failure |
+| Runs under 100 ms are not counted | Fixed by [crash evidence](../crash-evidence.md), which has the figures and the cost. `CrashLoopTest`, `CrashSuspectsTest`, `RunningInputsTest`. `QuarantineTest.inputThatEndsEachLeaderAtOnceIsQuarantined` now reports each exit as a restarted node does, and also requires the pause |
+| Service functions are not counted | Fixed in the same way |
+| Leadership is lost before a quarantine commits | Open: `QuarantineTest.inputThatCrashesADeposedLeaderIsNotRunAgain` is an expected failure. The successor runs the input once more, and the count of lost leaders or the crash evidence then pauses it |
 
 Counting short runs needs a commit before every run. Even then, a successor cannot tell a run that ended its leader from
 one that ran during a power cut, so it must either run the input, or pause innocent keys at every failover. Counting can

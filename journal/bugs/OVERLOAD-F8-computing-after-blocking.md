@@ -23,3 +23,14 @@ that had only slept, so that a correct run of 4 s timed out on an idle node. Tha
 also meant that none of the 1,500 runs ended within 60 s, and code in the JDK was not limited.
 
 **Not tried.** Starting the slices only while many runs are runnable, and compiling the polls away again afterwards.
+
+**Second attempt, undone.** While a pool had as many runs as the node has cores, each further run excluded one core from its thread's affinity. That is reversible, covers code in the JDK, and needs no poll.
+Three nodes shared three cores of a loaded machine, with 1,500 runs that slept 50 ms and computed 60 ms:
+
+| partitions | further terms without it | with it |
+| --- | --- | --- |
+| 3 | 10 | 8 |
+| 1 | 2 | 4 and 0 |
+
+No gain shows in so few runs. The restriction applied to 193 of 202 runnable threads; the others had started before the limit, or inline, and kept the reserved core. One safepoint took 209 ms, nearly all of it to wake the threads.
+The patch is in `experiments/core-restriction`. It needs a trial with separate cores per node.

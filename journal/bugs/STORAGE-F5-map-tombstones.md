@@ -23,3 +23,6 @@ could never compact. It has the same limit, and reads RocksDB's own count.
 
 **Cost.** Two readings of the clock per scanned row, a lookup in a small tree per ordered write, and up to 16 rewritten entries per
 deletion. Not measured.
+
+**The first scan stays open.** Bounding each step needs the key at which RocksDB stopped. `max_skippable_internal_keys` ends an iterator, but the Java binding (11.8.1) cannot read its
+`internal-key` property, and its `SstFileWriter` cannot write a range deletion. Not built: repeating a scan that hits that limit outside the partition's monitor, with clients' reads deferred meanwhile.

@@ -33,7 +33,6 @@ class CrashLoopTest {
   /** Without a limit on the crashes, the nodes would stop for as long as the test lasts. */
   private static final int MAX_STOP_COUNT = 5;
 
-  private int stopCount;
   private @Nullable Future<Response.KeyState> read;
 
   @ParameterizedTest
@@ -56,7 +55,13 @@ class CrashLoopTest {
       var outcome =
           producer.submit(
               KEYS, key, FaultyApplication.createEvent(entryPoint, Action.EXIT_IN_NATIVE_CODE));
-      waitUntil("the key is paused", () -> isPausedAfterRestarts(cluster, client, key));
+      for (int stopCount = 0; !isPaused(client, key); stopCount += restartNodes(cluster)) {
+        assertThat(stopCount).as("stopped processes").isLessThanOrEqualTo(MAX_STOP_COUNT);
+        waitUntil(
+            "the key is paused, or a node has stopped",
+            () ->
+                isPaused(client, key) || !cluster.getNodes().stream().allMatch(LocalNode::isAlive));
+      }
 
       assertThat(awaitResult(client.getStateReader().readKey(KEYS.name(), key)).error())
           .contains("quarantined", "nodes stopped");
@@ -73,14 +78,14 @@ class CrashLoopTest {
     }
   }
 
-  /** Acts as the supervisor, and never blocks on a read that needs a restart. */
-  private boolean isPausedAfterRestarts(LocalCluster cluster, DockslipClient client, String key) {
-    for (LocalNode node : cluster.getNodes()) {
-      if (!node.isAlive()) {
-        assertThat(++stopCount).as("stopped processes").isLessThanOrEqualTo(MAX_STOP_COUNT);
-        node.start();
-      }
-    }
+  private static int restartNodes(LocalCluster cluster) {
+    List<LocalNode> stopped = cluster.getNodes().stream().filter(node -> !node.isAlive()).toList();
+    stopped.forEach(LocalNode::start);
+    return stopped.size();
+  }
+
+  /** Never blocks, because the read may need a restart. */
+  private boolean isPaused(DockslipClient client, String key) {
     if (read != null && read.state() == Future.State.SUCCESS && read.resultNow().paused()) {
       return true;
     }
