@@ -6,3 +6,4 @@
 - **Cost:** a map lookup per attempt. Trigger tag 10 in format 5. Two or more calls that rightly get 404 wait for the next success of their name or service, instead of for `maxProcessingTime`.
 - **What remains:** a node with one such call, or without a success since its start, has no evidence. It refuses, and a handler that catches the refusal decides. `missingRouteRefusesNoCallAfterARestartOfAllNodes` is expected to fail.
 - **Tests:** in `CallRefusalTest`, `routeThatIsMissingForAllCallsRefusesNone`, `missingRouteRefusesNoCallWhileAnotherRouteSucceeds`, `missingResourcesAreRefusedOnceTheirRouteSucceeds`, and the two with an asynchronous call.
+- **On three real nodes,** with 404 for 80 s: 0 of 60 holds were placed before the fix, and all 60 after it. A single text was lost before, and sent once by its redrive after.

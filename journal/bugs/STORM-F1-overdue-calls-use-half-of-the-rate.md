@@ -30,3 +30,5 @@ used 67% of the limit instead of 89%. What stalls still cost is the bucket's ove
 
 **What remains.** Real nodes that were starved of CPU time sent 50 to 105 texts a second of a possible 143, in an outage at a fifth of `fleet`'s size. They reached 143 as soon as the input had caught up, so the texts ended
 about 7 s after it. We did not separate the overflow from permits that are renewed after a wait for a core. An untried idea is to grant overflowed tokens with an earlier timestamp, which shortens their validity by their age.
+
+**On three real nodes,** 30,000 timers were overdue after a kill of all nodes, with a limit of 800 texts a second and live input. `103c1311` sent 348 to 359 a second, which is within the range of J23, and the fixed build 710 to 715.

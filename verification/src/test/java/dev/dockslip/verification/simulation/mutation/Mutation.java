@@ -47,7 +47,7 @@ enum Mutation {
   CONSUMER_FENCE_REMOVED(
       Rewrite.replaceResult("client.Cursor.advance", "equals", 1), "EmitsExactlyOnce"),
   CALL_BEFORE_INTENT(
-      Rewrite.runBeforeCommit("engine.call.CallQueues.add"),
+      Rewrite.runBeforeCommit("engine.call.CallQueues.enqueueCall"),
       "OneIdPerCall",
       "CallsHaveCommittedInvocation"),
   DUPLICATE_REFUSAL_JOURNALED(
