@@ -1,6 +1,7 @@
 package dev.dockslip.client;
 
 import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.InputResult;
 import dev.dockslip.protocol.message.PositionToken;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
@@ -78,8 +79,7 @@ final class PartitionSender implements Route.Observer {
   /** The inputs up to here repeat positions that earlier instances have used on the partition. */
   private final long lastRepeatPosition;
 
-  /** No input up to here will still run, even if its batch is unanswered or unsent. */
-  private long usedPosition;
+  private final AdmittedPosition admitted;
 
   private State state = State.UNOPENED;
   private @Nullable PartitionCall<?> openCall;
@@ -132,7 +132,7 @@ final class PartitionSender implements Route.Observer {
             byteCount -> buffer.releaseBytes(queue, byteCount),
             this::handleRefusal);
     lastRepeatPosition = inherited == null ? 0 : inherited.lastPosition();
-    usedPosition = lastRepeatPosition;
+    admitted = new AdmittedPosition(router, route, identity.name(), lastRepeatPosition);
     window = new SendWindow(route);
     backoff = Backoff.createForOverload(loop.getRandom());
     lastQueryTimeNanos = loop.getNanoTime();
@@ -154,7 +154,7 @@ final class PartitionSender implements Route.Observer {
   void startAfterSplit(PartitionSender parent) {
     state = parent.state == State.OPEN ? State.OPEN : State.UNOPENED;
     hasAcceptedBatch = parent.hasAcceptedBatch;
-    usedPosition = Math.max(usedPosition, parent.usedPosition);
+    admitted.raisePosition(parent.admitted.getPosition());
     lastSendTimeNanos = parent.lastSendTimeNanos;
     pipeliningTimeNanos = parent.pipeliningTimeNanos;
     buffer.addQueue(
@@ -207,9 +207,8 @@ final class PartitionSender implements Route.Observer {
     return result;
   }
 
-  void handleCompletions(Response.InputsCompleted notification) {
-    usedPosition = Math.max(usedPosition, notification.findUsedPosition());
-    ledger.completeInputs(notification.results());
+  void handleCompletions(List<InputResult> results) {
+    ledger.completeInputs(results);
     session.onProgress();
   }
 
@@ -247,7 +246,7 @@ final class PartitionSender implements Route.Observer {
   long reportInputs(InputReport report) {
     PendingInput oldest = findOldestUnaccepted();
     long oldestPosition = oldest == null ? Long.MAX_VALUE : oldest.getPosition();
-    keyIndex.removeInputsUpTo(Math.max(oldestPosition - 1, usedPosition));
+    keyIndex.removeInputsUpTo(Math.max(oldestPosition - 1, admitted.getPosition()));
     if (oldest == null) {
       return oldestPosition;
     }
@@ -257,7 +256,9 @@ final class PartitionSender implements Route.Observer {
       report.addDelayedInputs(oldest.getSubmitTimeNanos());
     } else {
       if (!report.query.keyHashes().isEmpty()) {
-        keyIndex.addInputs(listUnacceptedAfter(Math.max(keyIndex.getLastPosition(), usedPosition)));
+        admitted.queryIfDue(ledger);
+        keyIndex.addInputs(
+            listUnacceptedAfter(Math.max(keyIndex.getLastPosition(), admitted.getPosition())));
       }
       report.addBufferedInputs(oldest.getSubmitTimeNanos(), keyIndex::findKey);
     }

@@ -273,7 +273,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   public void onNotification(Response notification) {
     if (notification instanceof Response.InputsCompleted completed
         && completed.producer().equals(identity.name())) {
-      requireNonNull(senders.get(completed.partition())).handleCompletions(completed);
+      requireNonNull(senders.get(completed.partition())).handleCompletions(completed.results());
     }
   }
 

@@ -163,9 +163,14 @@ public final class InputAdmission {
     queuedBytes += byteCount;
   }
 
-  /** See {@link UsedPositionNotices#sendNotices}. */
-  public void notifyUsedPositions(Session session) {
-    UsedPositionNotices.sendNotices(context, producers, queue, session);
+  /** A refused input must keep the watermark behind until its caller has learned of it. */
+  public Response.Positions findLastPosition(Request.GetLastPosition request, Session session) {
+    RequestException.validate(() -> Limits.checkKey("producer name", request.producer()));
+    ProducerRow row = producers.getProducer(ProducerRow.createId(request.producer(), session));
+    return new Response.Positions(
+        row.lastRefusedPosition > request.answeredPosition()
+            ? List.of()
+            : List.of(row.lastPosition));
   }
 
   public ErasedInputs getErasedInputs() {

@@ -173,7 +173,9 @@ public final class Partition implements ReplicaListener, Replica.RoundParticipan
     }
     if (!isElected) {
       refuseAsFollower(caller);
-    } else if (isQueueFull(isExternalInput, heapBytes)) {
+    } else if (isRegistration(request)
+        ? isReserveFull()
+        : isQueueFull(isExternalInput, heapBytes)) {
       refuseForFullQueue(caller);
     } else {
       EventLoop eventLoop = services.environment().eventLoop();
@@ -198,6 +200,11 @@ public final class Partition implements ReplicaListener, Replica.RoundParticipan
     return request instanceof Request.Fetch
         || request instanceof Request.Acknowledge
         || request instanceof Request.ReportInputs;
+  }
+
+  /** If the client's input got into the queue without this, the watermark would omit the rest. */
+  private static boolean isRegistration(Request request) {
+    return request instanceof Request.RegisterClient || request instanceof Request.RegisterInputs;
   }
 
   private boolean tryJoinRound() {
@@ -609,6 +616,12 @@ public final class Partition implements ReplicaListener, Replica.RoundParticipan
       staleLeaderEndNanos = nowNanos + STALE_LEADER_NANOS;
       engine.postToLeader(leader -> leader.recordPause(startNanos, nowNanos));
     }
+  }
+
+  /** Registrations have room of their own beyond every other limit. */
+  private boolean isReserveFull() {
+    return engine.getQueuedBytes() + unpostedBytes - 2L * RESERVED_QUEUE_BYTES
+        >= services.settings().maxQueuedInputBytes();
   }
 
   private boolean isQueueFull(boolean isExternalInput, int heapBytes) {

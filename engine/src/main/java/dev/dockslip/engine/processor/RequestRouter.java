@@ -106,11 +106,10 @@ final class RequestRouter {
         }
         case Request.RegisterInputs registration ->
             runCommand(caller, () -> clients.registerInputs(caller, registration, arrivalNanos));
+        case Request.GetLastPosition query ->
+            context.respondAfterCommit(caller, admission.findLastPosition(query, caller.session()));
         case Request.ReportInputs report -> {
           clients.handleReport(caller, report);
-          if (!report.bufferedKeys().isEmpty()) {
-            admission.notifyUsedPositions(caller.session());
-          }
           context.host().respond(caller, new Response.Done());
         }
         case Request.Fetch fetch -> subscriptions.fetchEmits(caller, fetch, bulkReadReserve);

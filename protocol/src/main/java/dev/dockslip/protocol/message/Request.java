@@ -170,6 +170,17 @@ public sealed interface Request extends Message {
   }
 
   /**
+   * Asks up to which position a producer's inputs have been admitted, while their batch is
+   * unanswered. Answered by {@link Response.Positions}, which is empty if an input after {@code
+   * answeredPosition} was refused.
+   */
+  record GetLastPosition(int partition, String producer, long answeredPosition)
+      implements ToPartition {
+    /** The oldest format at which all nodes know this request. */
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
+  /**
    * Answers {@link Response.InputQuery}. Answered by {@link Response.Done}. Apart from {@code
    * queryNanos}, its times in nanoseconds are on the client's monotonic clock, and are {@code
    * reportNanos} if there is no such input.

@@ -1,7 +1,5 @@
 package dev.dockslip.protocol.message;
 
-import dev.dockslip.protocol.ByteReader;
-import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
@@ -135,24 +133,6 @@ public sealed interface Response extends Message {
      * not know the notification ignores it.
      */
     public static final String SINGLE_EVENT_PRODUCER = "";
-
-    /**
-     * Creates the notification that no input up to {@code position} is still to be admitted,
-     * although its batch is unanswered. It is a result for position 0, which no input has, so a
-     * client that does not know the notification ignores it.
-     */
-    public static InputsCompleted forUsedPosition(int partition, String producer, long position) {
-      byte[] detail = new ByteWriter().writeLong(position).toByteArray();
-      return new InputsCompleted(
-          partition, producer, List.of(new InputResult(0, InputResult.Status.ACCEPTED, detail)));
-    }
-
-    /** Returns the position of {@link #forUsedPosition}, or 0 for another notification. */
-    public long findUsedPosition() {
-      return results.size() == 1 && results.get(0).position() == 0
-          ? new ByteReader(results.get(0).detail()).readLong()
-          : 0;
-    }
   }
 
   /**

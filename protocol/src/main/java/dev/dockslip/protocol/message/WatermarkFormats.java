@@ -36,6 +36,17 @@ final class WatermarkFormats {
                       reader.readLong(),
                       reader.readBoolean())),
           new MessageFormat<>(
+              125,
+              Request.GetLastPosition.class,
+              (request, writer) ->
+                  writer
+                      .writeVarint(request.partition())
+                      .writeString(request.producer())
+                      .writeVarint(request.answeredPosition()),
+              reader ->
+                  new Request.GetLastPosition(
+                      reader.readVarintAsInt(), reader.readString(), reader.readVarint())),
+          new MessageFormat<>(
               51,
               Request.ReportInputs.class,
               (request, writer) ->

@@ -34,6 +34,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.GetMetadata.class, Role.PUBLIC),
           entry(Request.OpenProducer.class, Role.PRODUCE),
           entry(Request.OpenNamedProducer.class, Role.PRODUCE),
+          entry(Request.GetLastPosition.class, Role.PRODUCE),
           entry(Request.RegisterClient.class, Role.PRODUCE),
           entry(Request.RegisterInputs.class, Role.PRODUCE),
           entry(Request.ReportInputs.class, Role.PRODUCE),

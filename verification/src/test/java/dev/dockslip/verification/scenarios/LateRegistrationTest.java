@@ -7,7 +7,10 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler.Costs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,6 +99,23 @@ class LateRegistrationTest extends SimulatedScenario {
     waitUntil("the timer has fired", () -> !firings.isEmpty());
 
     assertThat(firings.getFirst().inputWatermark()).isBefore(submitTime.plusMillis(50));
+  }
+
+  @Test
+  void fullRequestQueueRefusesNoRegistration() {
+    findLeader().setWorkerCosts(new Costs(Duration.ofSeconds(1).toNanos(), 0));
+    RawConnection connection = connectToLeader();
+    var _ = submitEvent(KEY, "work");
+    runFor(Duration.ofMillis(100));
+
+    // The worker is busy, so these stay in its mailbox.
+    for (int count = 0; count < 100_000; count++) {
+      connection.sendRequest(new Request.GetPartitionStatus(0));
+    }
+    connection.exchangeRequest(
+        new Request.RegisterClient(0, 42, /* isRegistered= */ true), Response.Done.class);
+
+    assertThat(connection.getUnreadResponses()).hasAtLeastOneElementOfType(Response.Failure.class);
   }
 
   private Producer openAnonymous(DockslipClient owner) {
