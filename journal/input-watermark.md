@@ -107,7 +107,7 @@ Wrong guesses:
 - **Acceptance can free a batch's per-key window too.** One blocked key would then take all slots. It frees only the batch's slot.
 - **A simulated script that crashes after opening a producer shows LIMIT-F3.** It passed on the old code, because it died before its link was ready. It now reads a key first, as the real script did.
 
-Messages between keys are still outside the watermark (RECORD2-F1, `MessageWatermarkTest`).
+[Messages between keys](message-watermark.md) joined the watermark later, and those seeds were [traced](bugs/SEED-F1-late-timers.md).
 
 ## What cannot be fixed
 
