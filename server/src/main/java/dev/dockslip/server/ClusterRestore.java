@@ -13,6 +13,7 @@ import dev.dockslip.archive.restore.RestorePlanner;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.store.ObjectStore;
 import dev.dockslip.engine.call.CallRecord;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.server.application.ApplicationJars;
 import dev.dockslip.server.config.ArchiveSettings;
 import dev.dockslip.server.config.ConfigurationException;
@@ -143,7 +144,7 @@ public final class ClusterRestore implements AutoCloseable {
             ? null
             : ActiveVersions.findVersion(openSource(plan), plan.source().id());
     for (ServerConfiguration configuration : configurations) {
-      var _ = plan.createPlacement(configuration.placement());
+      var _ = plan.createPlacement(configuration.placement(), FormatVersions.MAX);
       if (activeVersion != null) {
         checkApplication(configuration, activeVersion);
       }
@@ -225,7 +226,12 @@ public final class ClusterRestore implements AutoCloseable {
     Archive source = openSource(plan);
     NodeRestore restore =
         new NodeRestore(
-            plan, source, destination, configuration.nodeId(), configuration.placement());
+            plan,
+            source,
+            destination,
+            configuration.nodeId(),
+            configuration.placement(),
+            FormatVersions.MAX);
     DataDirectory directory = new DataDirectory(configuration);
     RestoreMarker marker = new RestoreMarker(configuration.dataDirectory());
     marker.startRestore();

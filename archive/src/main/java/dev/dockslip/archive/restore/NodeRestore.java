@@ -29,16 +29,22 @@ public final class NodeRestore {
    *
    * @param destination the archive that holds {@code plan}
    * @param configured the founding placement of the node's configuration
+   * @param formatVersion see {@link RestorePlan#createPlacement}
    */
   public NodeRestore(
-      RestorePlan plan, Archive source, Archive destination, int nodeId, Placement configured)
+      RestorePlan plan,
+      Archive source,
+      Archive destination,
+      int nodeId,
+      Placement configured,
+      int formatVersion)
       throws IOException {
     this.plan = plan;
     this.source = source;
     this.destination = destination;
     this.nodeId = nodeId;
     var _ = plan.requireErasures();
-    placement = plan.createPlacement(configured);
+    placement = plan.createPlacement(configured, formatVersion);
     String timeline = Timeline.formatId(plan.timelineId());
     long lastTimelineId = destination.findLastUsedTimelineId();
     if (lastTimelineId > plan.timelineId()) {

@@ -113,9 +113,12 @@ public record RestorePlan(
    * Returns the founding placement of the new timeline, on the replicas of {@code configured}. The
    * children of splits take the replicas of its partitions in turn.
    *
+   * @param formatVersion the newest of the release that restores. The rows may have that format, so
+   *     no earlier release may join
    * @throws ArchiveException if that has another number of founding partitions
    */
-  public Placement createPlacement(Placement configured) throws ArchiveException {
+  public Placement createPlacement(Placement configured, int formatVersion)
+      throws ArchiveException {
     int foundingCount = source.partitions().size();
     if (configured.partitions().size() != foundingCount) {
       throw new ArchiveException(
@@ -151,7 +154,7 @@ public record RestorePlan(
             configured.clusterId(),
             timelineId,
             configured.version(),
-            configured.formatVersion(),
+            formatVersion,
             configured.members(),
             groups,
             configured.controlGroup())

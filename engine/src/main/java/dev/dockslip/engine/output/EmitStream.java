@@ -94,13 +94,13 @@ public final class EmitStream {
    * Loads a stream.
    *
    * @param randomId makes the {@link StreamHistory} id of the emits that this instance appends
-   * @param splitRecoveryId the cluster's latest when a split created the partition, or 0. Its
-   *     parent may not have taken part in that recovery
+   * @param rangeRecoveryId the recovery in whose range the sequences continue, if the stream is
+   *     empty or has not been loaded since a recovery, or 0
    */
   EmitStream(
       String name,
       long randomId,
-      int splitRecoveryId,
+      int rangeRecoveryId,
       List<String> declaredSubscribers,
       Journal journal,
       EngineLimits limits,
@@ -133,9 +133,7 @@ public final class EmitStream {
                 randomId,
                 history.getId(lastSequence + 1),
                 lastSequence,
-                isFirstSinceRecovery || lastSequence == 0
-                    ? Math.max(journal.getHeader().recoveryId, splitRecoveryId)
-                    : 0);
+                isFirstSinceRecovery || lastSequence == 0 ? rangeRecoveryId : 0);
     if (isFirstSinceRecovery) {
       // The row keeps the new range for later leaders, even if this one appends nothing.
       history.assignId(lastSequence + 1, ownHistoryId);

@@ -27,6 +27,11 @@ public final class Streams implements EmitStream.Listener {
   /** Starts the names of outboxes, and is not allowed in the name of an output. */
   private static final String OUTBOX_PREFIX = ">";
 
+  /**
+   * A leader of an earlier format drops the offset of a range, so that the sequences would fall.
+   */
+  private static final int SEQUENCE_RANGE_FORMAT_VERSION = 5;
+
   private final LeaderContext context;
   private final Map<String, EmitStream> outputs = new LinkedHashMap<>();
   private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
@@ -69,18 +74,27 @@ public final class Streams implements EmitStream.Listener {
   }
 
   private EmitStream loadStream(String name, long historyId, List<String> subscribers) {
-    Placement.Origin origin = context.placement().getGroup(context.partition()).origin();
     EmitStream stream =
         new EmitStream(
             name,
             historyId,
-            origin == null ? 0 : origin.recoveryId(),
+            findRangeRecoveryId(),
             subscribers,
             context.journal(),
             context.limits(),
             this);
     untrimmedStreams.add(stream); // An earlier leader may have stopped between two pages.
     return stream;
+  }
+
+  /** A child's parent may not have taken part in the cluster's last recovery before the split. */
+  private int findRangeRecoveryId() {
+    if (context.placement().formatVersion() < SEQUENCE_RANGE_FORMAT_VERSION) {
+      return 0;
+    }
+    Placement.Origin origin = context.placement().getGroup(context.partition()).origin();
+    return Math.max(
+        context.journal().getHeader().recoveryId, origin == null ? 0 : origin.recoveryId());
   }
 
   /**

@@ -163,7 +163,7 @@ class EmitStreamTest implements EmitStream.Listener {
     return new EmitStream(
         "output",
         ++historyId,
-        /* splitRecoveryId= */ 0,
+        /* rangeRecoveryId= */ 0,
         List.of(subscribers),
         journal,
         EngineLimits.DEFAULT,

@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.Cursor;
 import dev.dockslip.client.DockslipException;
@@ -16,6 +17,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -77,6 +79,31 @@ final class RestoredOutputTest extends KeySetScenario {
     processEvent(KEPT_KEY, "new");
 
     assertThat(readSequences(/* partition= */ 0, /* afterSequence= */ 3)).hasSize(1);
+  }
+
+  /** A leader of format 4 would drop the offset of a range. */
+  @Test
+  void upgradedLeaderStartsNoRangeWhileTheClusterHasFormat4() throws IOException {
+    startClusterAtFormat(4);
+    runFor(UPLOAD_DURATION);
+    destroyCluster(3);
+    long planId = savePlan(RestoreTarget.LATEST).timelineId();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setMaxFormatVersion(4);
+      node.restoreStorage(planId);
+    }
+    startRestoredNodes();
+    SimulatedNode upgradedNode = findFollowers().getFirst();
+    upgradedNode.kill();
+    upgradedNode.setMaxFormatVersion(5);
+    upgradedNode.start();
+    waitUntilReady();
+    transferLeadership(upgradedNode);
+    producer = openProducer(ProducerSettings.named("main"));
+
+    processEvent(KEPT_KEY, "first");
+
+    assertThat(readSequences(/* partition= */ 0, /* afterSequence= */ 0)).containsExactly(1L);
   }
 
   @Test

@@ -118,7 +118,12 @@ public final class SimulatedNode {
         new Archive(requireNonNull(archive).store(), cluster.getPlacement().clusterId());
     NodeRestore restore =
         new NodeRestore(
-            RestorePlan.load(source, planId), source, source, member.id(), cluster.getPlacement());
+            RestorePlan.load(source, planId),
+            source,
+            source,
+            member.id(),
+            cluster.getPlacement(),
+            maxFormatVersion);
     restore.restoreRows(storage.stateStore(), Runnable::run, Runnable::run, RESTORE_DIRTY_BYTES);
     updateLog(
         log -> {
