@@ -7,6 +7,8 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.key.KeyLoader;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
+import dev.dockslip.engine.message.MessageOrigins;
+import dev.dockslip.engine.message.OrphanMessages;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.LeaderHost;
@@ -14,6 +16,7 @@ import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.scheduler.CreditIssuer;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.message.Credit;
+import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Input;
 import dev.dockslip.protocol.message.PositionToken;
@@ -78,6 +81,7 @@ public final class InputAdmission {
   private final CreditIssuer credits;
   private final BatchResponses responses;
   private final ErasedInputs erasedInputs;
+  private final OrphanMessages orphans;
   private long queuedBytes;
 
   /** The progress of the requests that others have interrupted. */
@@ -122,6 +126,7 @@ public final class InputAdmission {
     slices = new QueueSlices(queue, arrivals, context.host()::getNanoTime);
     responses = new BatchResponses(context);
     erasedInputs = ErasedInputs.load(context.journal());
+    orphans = new OrphanMessages(context);
     credits =
         new CreditIssuer(context.settings().maxQueuedInputBytes(), context.clock().getNanoTime());
   }
@@ -175,6 +180,10 @@ public final class InputAdmission {
 
   public ErasedInputs getErasedInputs() {
     return erasedInputs;
+  }
+
+  public OrphanMessages getOrphans() {
+    return orphans;
   }
 
   public long getQueuedBytes() {
@@ -254,6 +263,11 @@ public final class InputAdmission {
       return null;
     }
     newInputCount++;
+    long origin = isMessage ? MessageOrigins.readOrigin(batch, inputIndex - 1) : Emit.NO_ORIGIN;
+    if (origin != Emit.NO_ORIGIN
+        && orphans.admitMessage(Long.parseLong(batch.producer()), input.position(), origin)) {
+      return null;
+    }
     KeyRow row = keys.load(keyId);
     Trigger.Event event =
         new Trigger.Event(
@@ -281,6 +295,7 @@ public final class InputAdmission {
   public void flush() {
     finishBatchIfDone();
     responses.flush();
+    orphans.flush();
     if (producer != null && context.journal().hasOpenEntry()) {
       producers.markAdvanced(producer);
     }
@@ -431,7 +446,15 @@ public final class InputAdmission {
     try {
       if (head.request() instanceof Request.Produce batch) {
         if (head.caller().session().isPeer()) {
+          Response missing = producers.findMissingMessages(batch, head.caller().session());
+          if (missing != null) {
+            finishRequest(missing);
+            return;
+          }
           partitionQuota.checkMessageCapacity();
+          if (!batch.inputs().isEmpty()) {
+            orphans.checkOutbox(Long.parseLong(batch.producer()));
+          }
         } else {
           RequestException.validate(() -> checkInputs(batch));
           partitionQuota.checkCapacity(

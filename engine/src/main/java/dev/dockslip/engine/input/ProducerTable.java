@@ -11,6 +11,7 @@ import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.limit.MemoryAccount;
 import dev.dockslip.engine.limit.MemoryUse;
+import dev.dockslip.engine.message.MessageOrigins;
 import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderContext;
@@ -170,6 +171,22 @@ public final class ProducerTable implements InputOutcomes {
         readToken(producer));
   }
 
+  /** Returns the answer to an outbox's {@code batch} if that must resend earlier messages first. */
+  Response.@Nullable MessagesMissing findMissingMessages(Request.Produce batch, Session session) {
+    if (journal.getHeader().recoveryId == 0
+        || batch.answeredPosition() >= batch.previousPosition()
+        || context.host().getPlacement().formatVersion() < MessageOrigins.FORMAT_VERSION) {
+      return null;
+    }
+    ProducerRow producer = getProducer(ProducerRow.createId(batch.producer(), session));
+    return batch.previousPosition() <= producer.lastPosition
+        ? null
+        : new Response.MessagesMissing(
+            producer.lastPosition,
+            producer.skippedCount,
+            /* isLossAccepted= */ !journal.getHeader().areCallsSuspended);
+  }
+
   /** Checks that a batch comes from the producer's current instance and leaves no gap. */
   ProducerRow beginBatch(Request.Produce batch, Session session, CreditIssuer.Sender sender) {
     ProducerRow producer = sender.producer;
@@ -189,7 +206,7 @@ public final class ProducerTable implements InputOutcomes {
           "another instance of producer '%s' has opened epoch %d on partition %d, as after a new founding of the cluster; open it again"
               .formatted(batch.producer(), batch.epoch(), context.partition()));
     }
-    // An outbox cannot resend the acknowledged messages that a forced recovery has lost.
+    // The log of an outbox may no longer have the messages that a forced recovery has lost.
     boolean isGapAllowed = session.isPeer() && journal.getHeader().recoveryId > 0;
     if (batch.previousPosition() > producer.lastPosition && !isGapAllowed) {
       throw new RequestException(
@@ -206,7 +223,7 @@ public final class ProducerTable implements InputOutcomes {
       long skippedCount = Math.clamp(batch.skippedCount() - producer.skippedCount, 0, gapCount);
       producer.skippedCount += skippedCount;
       LOGGER.warn(
-          "The recovery of partition {} has lost {} messages from partition {}, which are not sent again",
+          "The recovery of partition {} has lost {} messages from partition {}, which cannot be sent again",
           context.partition(),
           gapCount - skippedCount,
           Outbox.getPartition(Long.parseLong(batch.producer())));

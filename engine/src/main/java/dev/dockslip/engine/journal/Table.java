@@ -102,7 +102,15 @@ public enum Table {
    */
   ERASED_INPUT(84, Owner.HASH),
   /** Key, time, call id: a call that a restore has lost, until a leader has paused its key. */
-  LOST_CALL(85, Owner.KEY);
+  LOST_CALL(85, Owner.KEY),
+  /** Outbox id: the origins of its messages in the last entry that has admitted any. */
+  MESSAGE_ORIGINS(86, Owner.ALL_KEYS),
+  /**
+   * Outbox id: its sender's last recovery whose orphans are stored, and the position before them.
+   */
+  ORPHAN_SEARCH(87, Owner.ALL_KEYS),
+  /** Origin: an admitted message whose sending a recovery has lost, until it is repeated. */
+  ORPHAN_MESSAGE(88, Owner.ALL_KEYS);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

@@ -42,6 +42,7 @@ public final class MessageSender {
   private final Streams streams;
   private final RunnableKeys runQueue;
   private final InboxQuota inboxQuota;
+  private final MessageOrigins origins = new MessageOrigins();
 
   /** For each key that forwards messages from a full inbox, the inbox's lowest size since. */
   private final Map<KeyId, Long> minInboxBytesByKey = new HashMap<>();
@@ -64,12 +65,23 @@ public final class MessageSender {
       return;
     }
     long limitMultiple = 0;
-    for (Effects.KeyMessage message : messages) {
+    long[] messageOrigins =
+        context.host().getPlacement().formatVersion() >= MessageOrigins.FORMAT_VERSION
+            ? origins.computeOrigins(row.id, invocation.trigger(), messages)
+            : new long[messages.size()];
+    for (int index = 0; index < messages.size(); index++) {
+      Effects.KeyMessage message = messages.get(index);
       Outbox outbox =
           streams.getOutbox(context.placement().findFoundingPartition(message.key()).id());
       Emit emit =
           new Emit(
-              message.keyType(), message.key(), invocation.id(), message.payload(), traceContext);
+              message.keyType(),
+              message.key(),
+              invocation.id(),
+              message.payload(),
+              traceContext,
+              /* isLegacy= */ false,
+              messageOrigins[index]);
       limitMultiple = Math.max(limitMultiple, outbox.appendMessage(row.id, emit));
     }
     if (limitMultiple > 0) {

@@ -8,7 +8,7 @@ import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.output.EmitStream;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
-import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.Frame;
@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the committed messages for the range of one founding partition, as a producer whose
@@ -62,6 +64,9 @@ public final class Outbox {
   private final OutboxProgress progress;
   private final SortedMap<Integer, OutboxReceiver> receivers = new TreeMap<>();
   private boolean arePredecessorsDrained;
+
+  /** Null until the first batch, when all stored outboxes are loaded. */
+  private @Nullable List<Outbox> predecessors;
 
   public Outbox(
       LeaderContext context,
@@ -184,7 +189,9 @@ public final class Outbox {
         senders.removeMessagesUpTo(getAcknowledgedSequence());
         publishProgress();
       }
-      receiver.onAccepted(nodeId, hasAdvanced);
+      receiver.onAccepted(nodeId, accepted.position(), hasAdvanced);
+    } else if (response instanceof Response.MessagesMissing missing) {
+      receiver.onMissing(nodeId, missing);
     } else if (response instanceof Response.Failure failure) {
       receiver.onFailure(nodeId, failure);
     }
@@ -206,8 +213,7 @@ public final class Outbox {
   boolean isBlocked() {
     if (!arePredecessorsDrained) {
       arePredecessorsDrained =
-          allOutboxes.stream()
-              .filter(other -> other.targetPartition == targetPartition && other.id < id)
+          streamPredecessors()
               .allMatch(other -> other.getAcknowledgedSequence() == other.stream.getLastSequence());
     }
     return !arePredecessorsDrained
@@ -219,24 +225,76 @@ public final class Outbox {
    * Returns the next batch for {@code receiver}. It omits the messages for other receivers, except
    * for the key of a last one, so that the receiver's position reaches the end of the batch.
    */
-  Frame createBatch(Placement.Partition receiver) {
-    long acknowledgedSequence = getAcknowledgedSequence(receiver.id());
-    long lastHash = findLastHash(receiver);
+  Frame createBatch(Placement.Partition receiver, boolean isEmpty) {
+    long sequence = getAcknowledgedSequence(receiver.id());
+    List<Emit> messages =
+        isEmpty
+            ? List.of()
+            : Emit.readBlock(stream.readEmits(sequence, context.limits().maxBlockBytes()));
+    return createFrame(
+        receiver,
+        new OutboxBatch(sequence, messages, /* followsGap= */ false),
+        findLastHash(receiver),
+        getSkippedCount(receiver.id()));
+  }
+
+  /**
+   * Returns the frame of a batch that {@code receiver} has acknowledged before. Its recovery may
+   * have undone a split, so this omits no message for its children.
+   *
+   * @param skippedCount the one that {@code receiver} has now
+   */
+  Frame createRepeatedBatch(Placement.Partition receiver, OutboxBatch batch, long skippedCount) {
+    // Only the count at the cursor is known, which would hide the lost messages of an earlier gap.
+    return createFrame(
+        receiver,
+        batch,
+        Long.MAX_VALUE,
+        batch.messages().isEmpty() ? getSkippedCount(receiver.id()) : skippedCount);
+  }
+
+  MessageResend startResend(int receiverId, long receivedSequence) {
+    return new MessageResend(
+        context, stream, receivedSequence, getAcknowledgedSequence(receiverId));
+  }
+
+  /** Returns whether {@code receiverId} may still lack messages of an earlier outbox. */
+  boolean awaitsEarlierResend(int receiverId) {
+    if (getRecoveryId(id) == 0) {
+      return false;
+    }
+    if (predecessors == null) {
+      predecessors = streamPredecessors().toList();
+    }
+    return predecessors.stream()
+        .map(other -> other.receivers.get(receiverId))
+        .anyMatch(receiver -> receiver != null && receiver.mayLackMessages());
+  }
+
+  private Stream<Outbox> streamPredecessors() {
+    return allOutboxes.stream()
+        .filter(other -> other.targetPartition == targetPartition && other.id < id);
+  }
+
+  private Frame createFrame(
+      Placement.Partition receiver, OutboxBatch batch, long lastHash, long skippedCount) {
     List<Input> inputs = new ArrayList<>();
-    ByteReader reader =
-        new ByteReader(stream.readEmits(acknowledgedSequence, context.limits().maxBlockBytes()));
+    ByteWriter origins = new ByteWriter();
+    boolean hasOrigins = false;
     long lastLegacyPosition = 0;
     boolean hasTimes =
         context.host().getPlacement().formatVersion() >= OutboxReports.FORMAT_VERSION;
     CommitTimes.Reader times = commitTimes.createReader();
-    for (long position = acknowledgedSequence + 1; reader.hasRemaining(); position++) {
-      Emit message = Emit.readFrom(reader);
+    long position = batch.previousSequence();
+    long lastPosition = position + batch.messages().size();
+    for (Emit message : batch.messages()) {
+      position++;
       if (message.isLegacy()) {
         lastLegacyPosition = position;
       }
       long hash = receivers.size() == 1 ? receiver.firstHash() : Placement.hashKey(message.key());
       boolean isInRange = hash >= receiver.firstHash() && hash <= lastHash;
-      if (isInRange || !reader.hasRemaining()) {
+      if (isInRange || position == lastPosition) {
         inputs.add(
             new Input(
                 position,
@@ -246,6 +304,8 @@ public final class Outbox {
                 message.traceContext(),
                 TimeUnit.MILLISECONDS.toNanos(
                     hasTimes ? times.readTime(position) : CommitTimes.UNKNOWN_TIME)));
+        origins.writeLong(message.origin());
+        hasOrigins |= message.origin() != Emit.NO_ORIGIN;
       }
     }
     return new Frame(
@@ -255,15 +315,15 @@ public final class Outbox {
             receiver.id(),
             Long.toString(createId(context.partition(), getRecoveryId(id))),
             /* epoch= */ 0,
-            acknowledgedSequence,
+            batch.previousSequence(),
             /* settledPosition= */ 0,
-            /* answeredPosition= */ 0,
+            /* answeredPosition= */ batch.followsGap() ? batch.previousSequence() : 0,
             /* allowsRefusedInputs= */ false,
             inputs,
             /* instanceId= */ 0,
-            PositionToken.NONE,
+            hasOrigins ? new PositionToken(0, origins.toByteArray()) : PositionToken.NONE,
             lastLegacyPosition,
-            getSkippedCount(receiver.id())));
+            skippedCount));
   }
 
   private void onCommitted() {

@@ -35,6 +35,17 @@ final class OutboxReceiver {
   /** Whether the last batch was empty. It shows a recovered target which messages it has lost. */
   private boolean isProbing;
 
+  /** Set while the target lacks messages that it has acknowledged. */
+  private @Nullable MessageResend resend;
+
+  /** The target's skipped count when it reported that. */
+  private long missingSkippedCount;
+
+  /** The last recovery of the target or of an ancestor, as of {@link #placementVersion}. */
+  private int targetRecoveryId;
+
+  private long placementVersion = -1;
+
   OutboxReceiver(LeaderContext context, Outbox outbox, int partitionId) {
     this.context = context;
     this.outbox = outbox;
@@ -53,35 +64,91 @@ final class OutboxReceiver {
     if (isWaiting) {
       return;
     }
-    boolean isEmpty = !outbox.hasMessages(partitionId);
-    if (isEmpty && !isProbeDue()) {
+    // A probe also has the target report whether it still waits for a long read of the log.
+    OutboxBatch repeatedBatch = resend == null ? null : resend.pollBatch(this::onMessagesRead);
+    boolean isEmpty = resend != null ? repeatedBatch == null : !hasSendableMessages();
+    if (isEmpty && !mayLackMessages() && !outbox.hasMessages(partitionId)) {
       return;
     }
     isWaiting = true;
     Placement.Partition target = findTarget();
     if (target == null
-        || (!isEmpty && outbox.isBlocked())
+        || (isEmpty && !mayLackMessages())
+        || (!isEmpty && outbox.awaitsEarlierResend(partitionId))
         || context.host().getResponseMemory().isExhausted()) {
       isTargetUnresponsive = false;
       retryNanos = context.host().getNanoTime() + RETRY_DELAY_NANOS;
       return;
     }
     isProbing = isEmpty;
-    sentRecoveryId = target.getLastRecoveryId();
+    sentRecoveryId = findTargetRecoveryId();
     if (targetNodeId == 0) {
       targetNodeId = target.replicas().getFirst();
     }
-    context.host().sendToNode(targetNodeId, outbox.createBatch(target));
+    context
+        .host()
+        .sendToNode(
+            targetNodeId,
+            repeatedBatch == null
+                ? outbox.createBatch(target, isEmpty)
+                : outbox.createRepeatedBatch(target, repeatedBatch, missingSkippedCount));
     isTargetUnresponsive = true;
     retryNanos = context.host().getNanoTime() + RESPONSE_TIMEOUT_NANOS;
   }
 
-  void onAccepted(int nodeId, boolean hasAdvanced) {
-    if (hasAdvanced || isProbing) {
-      isProbing = false;
+  void onAccepted(int nodeId, long position, boolean hasAdvanced) {
+    if (resend != null) {
+      if (position > resend.getReportedSequence()) {
+        resend.advanceTo(position);
+        // The answer may precede the recovery, so a probe confirms the end.
+        resend = position < outbox.getAcknowledgedSequence(partitionId) ? resend : null;
+        continueAt(nodeId);
+      }
+    } else if (hasAdvanced || isProbing) {
       answeredRecoveryId = sentRecoveryId;
-      unansweredCount = 0;
-      targetNodeId = nodeId;
+      continueAt(nodeId);
+    }
+  }
+
+  void onMissing(int nodeId, Response.MessagesMissing missing) {
+    if (missing.position() >= outbox.getAcknowledgedSequence(partitionId)) {
+      return;
+    }
+    answeredRecoveryId = 0;
+    missingSkippedCount = missing.skippedCount();
+    isTargetUnresponsive = false;
+    boolean isNew = resend == null || missing.position() < resend.getReportedSequence();
+    if (resend == null || isNew) {
+      resend = outbox.startResend(partitionId, missing.position());
+    }
+    resend.setLossAccepted(missing.isLossAccepted());
+    resend.advanceTo(missing.position());
+    if (isNew) {
+      continueAt(nodeId);
+    }
+  }
+
+  /** Returns whether a recovery may have lost messages that the target has acknowledged. */
+  boolean mayLackMessages() {
+    return resend != null
+        || (findTargetRecoveryId() > answeredRecoveryId
+            && outbox.getAcknowledgedSequence(partitionId) > 0);
+  }
+
+  private boolean hasSendableMessages() {
+    return outbox.hasMessages(partitionId) && !outbox.isBlocked();
+  }
+
+  private void continueAt(int nodeId) {
+    isProbing = false;
+    unansweredCount = 0;
+    targetNodeId = nodeId;
+    isWaiting = false;
+    sendMessages();
+  }
+
+  private void onMessagesRead() {
+    if (resend != null && resend.pollBatch(this::onMessagesRead) != null) {
       isWaiting = false;
       sendMessages();
     }
@@ -110,11 +177,17 @@ final class OutboxReceiver {
     sendMessages();
   }
 
-  private boolean isProbeDue() {
-    Placement.Partition target = findTarget();
-    return target != null
-        && target.getLastRecoveryId() > answeredRecoveryId
-        && outbox.getAcknowledgedSequence(partitionId) > 0;
+  /** A child inherits its parent's position, also while that lacks messages. */
+  private int findTargetRecoveryId() {
+    long version = context.host().getPlacement().version();
+    if (version != placementVersion) {
+      placementVersion = version;
+      targetRecoveryId =
+          RecoveredSenders.streamLineage(context, partitionId)
+              .mapToInt(Placement.Partition::getLastRecoveryId)
+              .reduce(0, Math::max);
+    }
+    return targetRecoveryId;
   }
 
   /** Returns null for a child that an earlier leader knew, and this node does not know yet. */

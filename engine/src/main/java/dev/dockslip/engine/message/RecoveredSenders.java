@@ -54,13 +54,17 @@ public final class RecoveredSenders {
   public void sendQueryIfDue(long nowNanos) {
     if (nowNanos - nextQueryNanos >= 0 && mayHaveSuspendedMessages()) {
       nextQueryNanos = nowNanos + QUERY_INTERVAL_NANOS;
-      Placement.Partition sender = pendingSenders.element();
-      Frame query =
-          new Frame(
-              new OutboxRoute(context.partition(), Outbox.createId(sender.id(), 0)).toRequestId(),
-              new Request.GetLoss(sender.id(), List.of()));
-      sender.replicas().forEach(nodeId -> context.host().sendToNode(nodeId, query));
+      sendQuery(context, pendingSenders.element());
     }
+  }
+
+  /** Asks {@code sender} for its {@link Response.PartitionLoss}. */
+  static void sendQuery(LeaderContext context, Placement.Partition sender) {
+    Frame query =
+        new Frame(
+            new OutboxRoute(context.partition(), Outbox.createId(sender.id(), 0)).toRequestId(),
+            new Request.GetLoss(sender.id(), List.of()));
+    sender.replicas().forEach(nodeId -> context.host().sendToNode(nodeId, query));
   }
 
   /** Takes the answer to any earlier query, including one that an earlier leader sent. */
@@ -74,7 +78,7 @@ public final class RecoveredSenders {
     }
     // An outbox learns of a child from its parent's answer.
     List<Integer> receiverIds =
-        streamLineage(context.partition()).map(Placement.Partition::id).toList();
+        streamLineage(context, context.partition()).map(Placement.Partition::id).toList();
     boolean isDrained = true;
     for (Response.MessageFlow flow : report.sent()) {
       if (receiverIds.contains(flow.partition())) {
@@ -96,13 +100,13 @@ public final class RecoveredSenders {
   private boolean isPending(Placement.Partition sender) {
     return !sender.isPending()
         && drainedRecoveryIds.getOrDefault(sender.id(), -1) < sender.getLastRecoveryId()
-        && streamLineage(sender.id())
+        && streamLineage(context, sender.id())
             .flatMap(partition -> partition.recoveries().stream())
             .anyMatch(recovery -> recovery.sourceId() != 0);
   }
 
   /** Returns the partition with {@code partitionId} and its ancestors. */
-  private Stream<Placement.Partition> streamLineage(int partitionId) {
+  static Stream<Placement.Partition> streamLineage(LeaderContext context, int partitionId) {
     Placement placement = context.host().getPlacement();
     return Stream.iterate(
         placement.findPartitionById(partitionId),

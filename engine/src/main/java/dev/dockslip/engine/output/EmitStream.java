@@ -410,8 +410,13 @@ public final class EmitStream {
     return false;
   }
 
+  /** Returns the start of each block's row key. The block's first sequence follows. */
+  public byte[] getBlockPrefix() {
+    return Table.STREAM_BLOCK.startKey().writeString(name).toByteArray();
+  }
+
   private long findBlockStart(long sequence) {
-    byte[] prefix = Table.STREAM_BLOCK.startKey().writeString(name).toByteArray();
+    byte[] prefix = getBlockPrefix();
     long[] blockStart = {0};
     journal.scan(
         prefix,

@@ -240,6 +240,7 @@ public final class PartitionProcessor {
   public void handleOutboxResponse(OutboxRoute route, int nodeId, Response response) {
     if (response instanceof Response.PartitionLoss report) {
       recoveredSenders.handleReport(route, report);
+      admission.getOrphans().handleReport(route, report);
     } else {
       streams.handleOutboxResponse(route, nodeId, response);
     }
@@ -487,6 +488,7 @@ public final class PartitionProcessor {
     addMaintenance(backfill::hasWork, backfill::indexNextPage);
     addMaintenance(outcomeBackfill::hasWork, outcomeBackfill::convertNextPage);
     addMaintenance(erasures::hasWork, erasures::runStep);
+    addMaintenance(admission.getOrphans()::hasWork, admission.getOrphans()::runStep);
     addMaintenance(emitSweep::hasWork, emitSweep::sweepNextPage);
   }
 
@@ -527,6 +529,7 @@ public final class PartitionProcessor {
 
   private void tick(long nowNanos, long handledNanos) {
     idleExpiry.tick(nowNanos);
+    admission.getOrphans().tick(nowNanos);
     lastTickNanos = nowNanos;
     runQueue.endBackoffs(nowNanos);
     calls.deferredRuns().releaseKeys();

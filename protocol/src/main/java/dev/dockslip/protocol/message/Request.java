@@ -224,12 +224,13 @@ public sealed interface Request extends Message {
    * @param settledPosition every input of this producer up to here, on all partitions, has been
    *     accepted, and the producer needs no further outcome for it
    * @param answeredPosition the producer has received the answers to its batches for this partition
-   *     up to here
+   *     up to here. An outbox cannot resend the messages up to here
    * @param allowsRefusedInputs whether the inputs of a key with a full inbox are refused one by
    *     one, instead of the whole batch
    * @param instanceId that of the opening, or 0 for no check. A cluster that was founded again
    *     repeats epochs, but not this id
-   * @param token replaces the producer's stored token, if its version is higher
+   * @param token replaces the producer's stored token, if its version is higher. That of an outbox
+   *     has version 0, and is empty or has each input's {@link Emit#origin}
    * @param lastLegacyPosition the inputs up to here are messages from before data format 4
    * @param skippedCount for an outbox, the last {@link Response.MessagesAccepted#skippedCount}
    */

@@ -146,6 +146,15 @@ public sealed interface Response extends Message {
    */
   record MessagesAccepted(long position, int lastChildId, long skippedCount) implements Response {}
 
+  /**
+   * Answers a batch of messages that follows some which a recovery of the partition has lost.
+   * Nothing of it is admitted. Since format 5.
+   *
+   * @param position see {@link MessagesAccepted}, also for {@code skippedCount}
+   */
+  record MessagesMissing(long position, long skippedCount, boolean isLossAccepted)
+      implements Response {}
+
   /** The outcome of a single event, with the {@code detail} of an {@link InputResult}. */
   record Submitted(InputResult.Status status, byte[] detail) implements Response {}
 

@@ -93,6 +93,17 @@ final class SplitFormats {
                   new Response.MessagesAccepted(
                       reader.readVarint(), reader.readVarintAsInt(), reader.readVarint())),
           new MessageFormat<>(
+              216,
+              Response.MessagesMissing.class,
+              (response, writer) ->
+                  writer
+                      .writeVarint(response.position())
+                      .writeVarint(response.skippedCount())
+                      .writeBoolean(response.isLossAccepted()),
+              reader ->
+                  new Response.MessagesMissing(
+                      reader.readVarint(), reader.readVarint(), reader.readBoolean())),
+          new MessageFormat<>(
               209,
               SplitMessage.CutoverQuery.class,
               (query, writer) -> writer.writeVarint(query.targetId()).writeVarint(query.childId()),

@@ -136,7 +136,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
         .isEqualTo(plan.getCompleteTime());
   }
 
-  /** The recovery leaves the two partitions' message positions different, which no cut can undo. */
+  /** The recovery leaves the two partitions' message positions different, until a resend. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void clusterIsRestoredAfterARecoveryThatLostAMessage(boolean losesSender) throws IOException {
@@ -164,7 +164,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     processEvent(receiverKey, "after the recovery");
     runFor(UPLOAD_DURATION);
     List<Integer> expectedCounts = List.of(readCount(senderKey), readCount(receiverKey));
-    assertThat(expectedCounts).isEqualTo(losesSender ? List.of(0, 2) : List.of(1, 1));
+    assertThat(expectedCounts).isEqualTo(losesSender ? List.of(0, 2) : List.of(1, 2));
 
     restoreCluster(RestoreTarget.LATEST, 3);
 

@@ -10,7 +10,6 @@ import dev.dockslip.api.KeyType;
 import dev.dockslip.api.KeyedHandler;
 import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -109,7 +108,6 @@ class RecoveredMessageTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "K15", message = "messages after the restore.*but was: 2")
   void messageThatTheReceiverLostIsSentAgain() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");
@@ -123,7 +121,6 @@ class RecoveredMessageTest extends RecoveryScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "N5", message = "messages of the timer.*expected: 1.*but was: 2")
   void timerThatFiresAgainReachesAnIntactReceiverOnce() {
     String receiverKey = findKeyOnNode(4);
     eventHandler = (context, _) -> context.timers().set("reminder", Duration.ofSeconds(10));
@@ -145,6 +142,7 @@ class RecoveredMessageTest extends RecoveryScenario {
   void receiverLogsTheMessagesThatItLost() {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");
+    overwriteSendersLog();
     PrintStream standardError = System.err;
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     System.setErr(new PrintStream(log, true, UTF_8));
@@ -168,6 +166,7 @@ class RecoveredMessageTest extends RecoveryScenario {
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
     sendMessage("lost");
     sendMessage("also lost");
+    overwriteSendersLog();
     Instant lossTime = getTrueTime();
     restoreNodes(copies, 4, 5, 6);
     if (restarts) {
@@ -228,6 +227,14 @@ class RecoveredMessageTest extends RecoveryScenario {
 
     assertThat(report.unavailablePartitions()).containsExactly(3, 4, 5);
     assertThat(areCallsSuspended()).isFalse();
+  }
+
+  /** Leaves no log from which a lost message could be sent again. */
+  private void overwriteSendersLog() {
+    for (int count = 0; count < 300; count++) {
+      awaitResult(producer.submit(SESSIONS, senderKey, createRandomText(10_000)));
+    }
+    runFor(Duration.ofSeconds(5));
   }
 
   private int readSessionCount(String key) {
