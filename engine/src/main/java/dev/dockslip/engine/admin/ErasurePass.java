@@ -114,7 +114,7 @@ final class ErasurePass {
       if (keyId != null && isOwned.test(keyId)) {
         messageReceivers.add(keyId);
         erasedInputs.addMessage(
-            keyId, partition, Streams.getOutboxId(streamName), sequence, message.payload());
+            keyId, partition, Streams.getOutboxId(streamName), sequence, message);
       }
     }
     return null;

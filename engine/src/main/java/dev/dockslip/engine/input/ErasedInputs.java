@@ -15,6 +15,7 @@ import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.protocol.message.InputResult;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,8 +27,8 @@ import java.util.function.Predicate;
 /**
  * The inputs that must not create an erased key again: those that it had consumed after the cut of
  * a restore, which has lost their deduplication, and the messages to it that its own partition had
- * not delivered yet. Each is identified by its key, sender, position and content, so no other input
- * is dropped. See journal/erasure.md.
+ * not delivered yet. Each is identified by its key, {@link Trigger.Event#writeIdentity} and
+ * content, so no other input is dropped. See journal/erasure.md.
  */
 public final class ErasedInputs {
   private static final byte[] ERROR = "the input was erased with its key".getBytes(UTF_8);
@@ -67,7 +68,7 @@ public final class ErasedInputs {
   }
 
   /** Adds a message of {@code partition} to one of its own keys, unless that has arrived. */
-  public void addMessage(KeyId keyId, int partition, long outboxId, long sequence, byte[] payload) {
+  public void addMessage(KeyId keyId, int partition, long outboxId, long sequence, Emit message) {
     String producerId =
         ProducerRow.createOutboxId(Outbox.createId(partition, Outbox.getRecoveryId(outboxId)));
     byte[] producer = journal.get(ProducerTable.createProducerKey(producerId));
@@ -75,7 +76,14 @@ public final class ErasedInputs {
       keyHashes.add(Placement.hashKey(keyId.getKey()));
       journal.put(
           createRowKey(
-              keyId, new Trigger.Event(producerId, sequence, payload, /* traceContext= */ null)),
+              keyId,
+              new Trigger.Event(
+                  producerId,
+                  sequence,
+                  message.payload(),
+                  /* traceContext= */ null,
+                  message.isLegacy(),
+                  message.origin())),
           RowWriter.EMPTY_VALUE);
     }
   }
@@ -128,10 +136,8 @@ public final class ErasedInputs {
   private static byte[] createRowKey(KeyId keyId, Trigger.Event event) {
     UUID digest =
         UUID.nameUUIDFromBytes(
-            keyId
-                .writeTo(new ByteWriter())
-                .writeString(event.producerId())
-                .writeVarint(event.position())
+            event
+                .writeIdentity(keyId.writeTo(new ByteWriter()))
                 .writeLong(JsonValueHash.hashPayload(event.payload()))
                 .toByteArray());
     return Table.ERASED_INPUT

@@ -275,7 +275,8 @@ public final class InputAdmission {
             input.position(),
             input.payload(),
             input.traceContext(),
-            input.position() <= batch.lastLegacyPosition());
+            input.position() <= batch.lastLegacyPosition(),
+            origin);
     if (erasedInputs.removeInput(keyId, event)) {
       producers.reportErased(keyId, event);
       return null;

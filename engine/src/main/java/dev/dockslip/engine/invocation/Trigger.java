@@ -5,6 +5,7 @@ import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.MalformedDataException;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.protocol.message.Emit;
 import org.jspecify.annotations.Nullable;
 
 /** The input of an invocation. */
@@ -28,13 +29,14 @@ public sealed interface Trigger {
   static Trigger readFrom(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
-      case Event.FORMAT_3_TAG, Event.TAG ->
+      case Event.FORMAT_3_TAG, Event.TAG, Event.ORIGIN_TAG ->
           new Event(
               reader.readString(),
               reader.readVarint(),
               reader.readBytes(),
               TraceContext.readNullable(reader),
-              tag == Event.FORMAT_3_TAG);
+              tag == Event.FORMAT_3_TAG,
+              tag == Event.ORIGIN_TAG ? reader.readLong() : Emit.NO_ORIGIN);
       case Timer.FORMAT_3_TAG -> Timer.readFields(reader);
       case Timer.TAG -> {
         Timer timer = Timer.readFields(reader);
@@ -58,20 +60,28 @@ public sealed interface Trigger {
     };
   }
 
-  /** An event at {@code position} of a client's producer, or of another partition's outbox. */
+  /**
+   * An event at {@code position} of a client's producer, or of another partition's outbox.
+   *
+   * @param origin see {@link Emit#origin}
+   */
   record Event(
       String producerId,
       long position,
       byte[] payload,
       @Nullable TraceContext traceContext,
-      boolean isLegacy)
+      boolean isLegacy,
+      long origin)
       implements Trigger {
     private static final int FORMAT_3_TAG = 0;
     private static final int TAG = 4;
 
+    /** Since format 5. */
+    private static final int ORIGIN_TAG = 11;
+
     public Event(
         String producerId, long position, byte[] payload, @Nullable TraceContext traceContext) {
-      this(producerId, position, payload, traceContext, /* isLegacy= */ false);
+      this(producerId, position, payload, traceContext, /* isLegacy= */ false, Emit.NO_ORIGIN);
     }
 
     @Override
@@ -82,11 +92,24 @@ public sealed interface Trigger {
     @Override
     public void writeTo(ByteWriter writer) {
       writer
-          .writeByte(isLegacy ? FORMAT_3_TAG : TAG)
+          .writeByte(origin != Emit.NO_ORIGIN ? ORIGIN_TAG : isLegacy ? FORMAT_3_TAG : TAG)
           .writeString(producerId)
           .writeVarint(position)
           .writeBytes(payload);
       TraceContext.writeNullable(traceContext, writer);
+      if (origin != Emit.NO_ORIGIN) {
+        writer.writeLong(origin);
+      }
+    }
+
+    /**
+     * Writes what this event shares with its repetition after a recovery or a restore, apart from
+     * its key and payload. A repeated message has another position.
+     */
+    public ByteWriter writeIdentity(ByteWriter writer) {
+      return origin == Emit.NO_ORIGIN
+          ? writer.writeString(producerId).writeVarint(position)
+          : writer.writeString("").writeLong(origin);
     }
   }
 

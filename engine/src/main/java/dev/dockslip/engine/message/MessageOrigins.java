@@ -30,8 +30,7 @@ public final class MessageOrigins {
   long[] computeOrigins(KeyId sender, Trigger trigger, List<Effects.KeyMessage> messages) {
     sender.writeTo(scratch.clear());
     switch (trigger) {
-      case Trigger.Event event ->
-          scratch.writeByte(0).writeString(event.producerId()).writeVarint(event.position());
+      case Trigger.Event event -> event.writeIdentity(scratch.writeByte(0));
       case Trigger.Timer timer ->
           scratch.writeByte(1).writeString(timer.name()).writeVarint(timer.dueTime());
       case Trigger.AsyncResult result -> scratch.writeByte(2).writeString(result.callId());

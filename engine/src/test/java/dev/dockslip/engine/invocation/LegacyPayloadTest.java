@@ -16,6 +16,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.Emit;
 import dev.dockslip.storage.state.RowReader;
 import java.net.URI;
 import java.time.Duration;
@@ -102,7 +103,8 @@ class LegacyPayloadTest {
   @Test
   void eachJournaledResponseIsReadAsItsOwnReleaseStoredIt() {
     Trigger trigger =
-        new Trigger.Event("cp", 1, "{\"weight\":0}".getBytes(UTF_8), null, /* isLegacy= */ true);
+        new Trigger.Event(
+            "cp", 1, "{\"weight\":0}".getBytes(UTF_8), null, /* isLegacy= */ true, Emit.NO_ORIGIN);
     List<JournaledCall> calls = new ArrayList<>();
     Invocation invocation = createInvocation(trigger);
     for (boolean isLegacy : List.of(true, false)) {

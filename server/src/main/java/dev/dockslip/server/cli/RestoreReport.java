@@ -80,7 +80,7 @@ record RestoreReport(
             : "All calls wait for 'dockslip enable-calls'.");
     if (!erasedKeys.isEmpty()) {
       lines.add(
-          "These keys were erased after the cut, and are erased again. Their resent inputs are dropped, but another key's handler that runs again can send them a new message:");
+          "These keys were erased after the cut, and are erased again. Their resent inputs and messages are dropped, unless the content differs:");
       erasedKeys.forEach(key -> lines.add("  " + key));
     }
     lines.addAll(formatLostCalls());

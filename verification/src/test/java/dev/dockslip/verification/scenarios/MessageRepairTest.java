@@ -8,6 +8,7 @@ import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -167,6 +168,23 @@ class MessageRepairTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "N5", message = "messages of the event.*Expected size: 2 but was: 3")
+  void resentEventRepeatsNoMessageThatHasItsTime() {
+    startCopysets();
+    eventHandler =
+        (context, event) ->
+            forwardEvent(context, context.key().equals(sender) ? context.now() + event : event);
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("repeated", sender, receiver);
+    restoreNodes(copies, FIRST_NODES);
+    enableCalls();
+
+    sendEvent("repeated", sender, receiver);
+
+    assertThat(readNames(receiver)).as("messages of the event").hasSize(2);
+  }
+
+  @Test
   void invocationThatSendsMoreEqualMessagesThanBeforeDeliversTheRest() {
     startCopysets();
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
@@ -207,8 +225,8 @@ class MessageRepairTest extends RecoveryScenario {
     List<NodeStorage> copies = List.of();
     for (int number = 0; number < 200; number++) {
       List<String> route = new ArrayList<>();
-      for (int hop = random.nextInt(2); route.size() < 3; hop++) {
-        route.add(keysByCopyset.get(hop % 2).get(random.nextInt(8)));
+      while (route.size() < 4) {
+        route.add(keysByCopyset.get(random.nextInt(2)).get(random.nextInt(8)));
       }
       routes.add(route);
       var _ = submitRoute(number, route);

@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.api.Context;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.ErasureLedger;
 import dev.dockslip.archive.maintenance.ArchiveVerifier;
@@ -67,7 +68,6 @@ final class RepeatedErasureTest extends ErasureScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "J8", message = "count of the erased key.*expected: 0.*but was: 1")
   void messageThatPrecededAnErasureDoesNotCreateTheKeyAgain() throws IOException {
     eventHandler = (context, _) -> context.timers().set("reminder", Duration.ofSeconds(5));
     timerHandler = (context, _) -> context.send(ITEMS, KEY, MARKER);
@@ -83,6 +83,28 @@ final class RepeatedErasureTest extends ErasureScenario {
     runFor(Duration.ofSeconds(10));
 
     assertThat(readKey("sender").timers()).isEmpty();
+    assertThat(readCount(KEY)).as("count of the erased key").isZero();
+    eventHandler = RepeatedErasureTest::sendOrCount;
+    processEvent("sender", MARKER);
+    pollUntil("a new message creates the key", () -> readCount(KEY) == 1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J8", message = "count of the erased key.*expected: 0.*but was: 1")
+  void messageWithOtherContentFromTheSameFiringDoesNotCreateTheKeyAgain() {
+    eventHandler = (context, _) -> context.timers().set("reminder", Duration.ofSeconds(5));
+    timerHandler = (context, _) -> context.send(ITEMS, KEY, context.now().toString());
+    startCluster();
+    processEvent("sender", "set timer");
+    eventHandler = SimulatedScenario::countAndEmit;
+    Instant cutTime = waitForCutTime();
+    pollUntil("the message arrives", () -> readCount(KEY) == 1);
+    eraseKey();
+    runFor(UPLOAD_DURATION);
+
+    restoreState(cutTime);
+    runFor(Duration.ofSeconds(10));
+
     assertThat(readCount(KEY)).as("count of the erased key").isZero();
   }
 
@@ -266,6 +288,14 @@ final class RepeatedErasureTest extends ErasureScenario {
 
     assertThatThrownBy(() -> cluster.getNodes().getFirst().restoreStorage(plan.timelineId()))
         .hasMessageContaining("the erasures of partition 0 differ from those of plan");
+  }
+
+  private static void sendOrCount(Context context, String event) {
+    if (context.key().equals(KEY)) {
+      countAndEmit(context, event);
+    } else {
+      context.send(ITEMS, KEY, event);
+    }
   }
 
   /** Returns the time of that cut. The cluster is then lost. */
