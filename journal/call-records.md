@@ -53,6 +53,16 @@ The plan copies the lost calls into objects beside it. Bounds and a checksum, as
 
 The pause counts as an operator's, so that `key retry-all` after a deployment does not release it by accident.
 
+## After `recover`
+
+A recovery has no plan in the archive, so each recovered partition's leader lists the records since its last surviving entry, and takes those of its own keys that it does not have as open calls.
+It runs nothing else meanwhile, for at most 10 s, because a resent message could otherwise queue its call again first. A store that is down must not stop a recovery, so the partition then serves, and retries until the loss is accepted.
+
+## As a witness of a rollback
+
+A record has the commit index of its intent, and is stored about a second before that entry. A restarted replica therefore also compares its log with the newest records of its partition's replicas.
+That detects a [rollback within the archive's lag](bugs/K5-undetected-rollback.md) exactly when a call could repeat. Reading all nodes' records since the last upload would be complete, but costs about 1,500 requests per partition at 60 nodes, in the path of every cold start. So it reads four objects per replica.
+
 ## Erasure
 
 Objects expire by time, and the log by index. An object can therefore outlive the log entry of an erasure by up to 30 s of kept time. Expiry keeps the erasure's ledger item for that long, so that `backup verify` still names it.

@@ -68,10 +68,10 @@ Every leader is therefore checked, and a follower is current once it has caught 
 ## What stays
 
 - Without an archive, a rollback of all disks equals a power loss ([K5](bugs/K5-undetected-rollback.md)). `mark-restored` is the operator's statement.
-- With one, a rollback within the upload's lag is not detected.
+- With one, a rollback within the upload's lag is detected only if it has lost a [recorded call](call-records.md).
 - A node that no running node knows cannot be polled ([CLUSTER-F3](bugs/CLUSTER-F3-copies-before-a-move.md)). Copies now serve only after the operator's confirmation, and that node's data is kept.
 - The operator's clock is no second clock if the command runs on the survivor. The plan prints the time.
-- Two recoveries in the same second on disjoint nodes get the same terms. A node that meets both stops, with its data unchanged.
+- Two recoveries in the same second on disjoint nodes [can still get the same terms](bugs/J17-recoveries-in-one-second.md) if they know different members, or one has none of the first eight. A node that meets both stops, with its data unchanged.
 
 ## The loss report
 

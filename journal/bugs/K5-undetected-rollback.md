@@ -22,3 +22,11 @@
 - **Cost and limits:** up to one small metadata write per second and sender. A rollback to before the node's last loss or restore is still left to the peers. The argument above holds if all witnesses are rolled back or unreachable.
 
 **Since [the online recovery](../recovery.md):** With an archive, a start compares the log with it (`ArchiveCheckTest`). Without one, the argument above stands.
+
+## Within the archive's lag (RECORD2-F9)
+
+- **Found by** a model tester: all disks returned in place to a snapshot before the next upload, and the cluster served 1 of 21 processed events.
+- **Narrowed:** the start also checks the [call records](../call-records.md), so a rollback that has lost a recorded call no longer serves, and `recover` or `restore` then pauses that call's key.
+- **Why the rest has no fix:** take an event that is acknowledged before any byte about it has left the rolled-back disks. A power loss just before that event leaves the same disks and the same store, and must serve without an operator. So detection needs a write to the store before each acknowledgement, and input would have to stop while the store is down. The promise that the cluster serves during an outage of the store excludes that.
+- **Ideas that fail on the same argument:** a marker in the store that says "running", since it is also set at a power loss; a shorter upload interval, which only shrinks the window; the kernel's boot id, which is unchanged after a killed process as well as after an in-place restore.
+- **Tests:** `ArchiveCheckTest.rollbackWithinTheLagIsDetectedByACallRecord`. `rollbackWithinTheLagIsDetectedWithoutACall` is the expected failure.

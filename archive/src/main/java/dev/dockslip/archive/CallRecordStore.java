@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The objects that consist of {@link CallRecord}s. Thread-safe; methods block.
@@ -17,6 +19,8 @@ import java.util.List;
  * </pre>
  */
 public final class CallRecordStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CallRecordStore.class);
+
   /** How long a node adds records to one object. */
   public static final Duration OBJECT_WINDOW = Duration.ofSeconds(10);
 
@@ -51,18 +55,26 @@ public final class CallRecordStore {
   /** Lists the items from {@code minTimelineId} on whose end is at least {@code minEndTime}. */
   public List<Item> listItems(long minTimelineId, long minEndTime) throws IOException {
     List<Item> items = new ArrayList<>();
-    String startAfter = Names.formatNumber(Math.max(0, minEndTime));
     for (long timelineId : archive.listTimelineIds()) {
       if (timelineId < minTimelineId) {
         continue;
       }
-      for (String node : Names.listDirectories(archive.getStore(), getDirectory(timelineId), 1)) {
-        String child = getDirectory(timelineId) + node + "/";
-        for (String name :
-            Names.listObjects(archive.getStore(), child, 2, startAfter, Integer.MAX_VALUE)) {
-          items.add(new Item(child + name, timelineId, Names.parseNumbers(child, name, 2)[0]));
-        }
+      String directory = getDirectory(timelineId);
+      for (String node : Names.listDirectories(archive.getStore(), directory, 1)) {
+        items.addAll(listItems(timelineId, (int) Names.parseNumber(directory, node), minEndTime));
       }
+    }
+    return items;
+  }
+
+  /** Lists those of one timeline and node, the oldest first. */
+  public List<Item> listItems(long timelineId, int nodeId, long minEndTime) throws IOException {
+    List<Item> items = new ArrayList<>();
+    String directory = getDirectory(timelineId) + Names.formatNumber(nodeId) + "/";
+    String startAfter = Names.formatNumber(Math.max(0, minEndTime));
+    for (String name :
+        Names.listObjects(archive.getStore(), directory, 2, startAfter, Integer.MAX_VALUE)) {
+      items.add(new Item(directory + name, timelineId, Names.parseNumbers(directory, name, 2)[0]));
     }
     return items;
   }
@@ -86,6 +98,16 @@ public final class CallRecordStore {
       records.add(CallRecord.readFrom(reader));
     }
     return records;
+  }
+
+  /** Like {@link #readRecords}. A damaged object is logged, since it must stop no recovery. */
+  public List<CallRecord> readIntactRecords(String name) throws IOException {
+    try {
+      return readRecords(name);
+    } catch (ArchiveException damage) {
+      LOGGER.warn("The calls of this object pause no key: {}", damage.getMessage());
+      return List.of();
+    }
   }
 
   private String getDirectory(long timelineId) {

@@ -3,7 +3,6 @@ package dev.dockslip.archive.restore;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.archive.Archive;
-import dev.dockslip.archive.ArchiveException;
 import dev.dockslip.archive.CallRecordStore;
 import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.protocol.ByteWriter;
@@ -17,16 +16,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The recorded calls that the cut of a plan lacks. A call whose record was not stored in time is
  * missing, so they never prove that no other call is lost. See journal/call-records.md.
  */
 public final class LostCalls {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LostCalls.class);
-
   /** Allows for a record's time and that of the cut being different lower bounds. */
   private static final Duration CLOCK_MARGIN = Duration.ofSeconds(10);
 
@@ -130,7 +125,10 @@ public final class LostCalls {
     List<CallRecordStore.Item> items =
         source.getCallRecords().listItems(plan.source().id(), getMinEndTime(plan));
     ReadAhead<List<CallRecord>> objects =
-        new ReadAhead<>(items.size(), number -> readRecords(items.get(number)), readExecutor);
+        new ReadAhead<>(
+            items.size(),
+            number -> source.getCallRecords().readIntactRecords(items.get(number).name()),
+            readExecutor);
     for (CallRecordStore.Item item : items) {
       for (CallRecord call : objects.readNext()) {
         long hash = Placement.hashKey(call.keyId().getKey());
@@ -142,15 +140,6 @@ public final class LostCalls {
           visitor.visitCall(owner, call);
         }
       }
-    }
-  }
-
-  private List<CallRecord> readRecords(CallRecordStore.Item item) throws IOException {
-    try {
-      return source.getCallRecords().readRecords(item.name());
-    } catch (ArchiveException damage) {
-      LOGGER.warn("The calls of this object pause no key: {}", damage.getMessage());
-      return List.of();
     }
   }
 

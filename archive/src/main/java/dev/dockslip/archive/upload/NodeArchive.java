@@ -2,6 +2,9 @@ package dev.dockslip.archive.upload;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
+import dev.dockslip.archive.CallRecordStore;
+import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.archive.restore.ArchivedLogReader;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
@@ -12,7 +15,10 @@ import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -20,6 +26,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One node's access to its cluster's archive. */
 public final class NodeArchive implements LogArchive {
+  /** Bounds the requests of a start. Under load, a node's newest objects span a few seconds. */
+  private static final int MAX_CHECKED_CALL_OBJECT_COUNT = 4;
+
   final Archive archive;
   final UploadSettings settings;
   final UploadEnvironment environment;
@@ -156,6 +165,63 @@ public final class NodeArchive implements LogArchive {
   @Override
   public void writeCallRecord(long timelineId, CallRecord record, Runnable callback) {
     callRecords.addRecord(timelineId, record, callback);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listCallObjects(long timelineId, long minTime) {
+    return environment.runRequest(
+        environment.journalExecutor(),
+        () ->
+            archive.getCallRecords().listItems(/* minTimelineId= */ 0, minTime).stream()
+                .filter(item -> item.timelineId() < timelineId)
+                .map(CallRecordStore.Item::name)
+                .toList());
+  }
+
+  @Override
+  public CompletableFuture<List<CallRecord>> readCallRecords(List<String> names) {
+    List<CompletableFuture<List<CallRecord>>> results =
+        names.stream()
+            .map(
+                name ->
+                    environment.runRequest(
+                        environment.journalExecutor(),
+                        () -> archive.getCallRecords().readIntactRecords(name)))
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().flatMap(result -> result.resultNow().stream()).toList());
+  }
+
+  @Override
+  public CompletableFuture<Long> findLastCallIndex(
+      long timelineId, Placement.Partition group, int recoveryId) {
+    return environment
+        .runRequest(
+            environment.journalExecutor(), () -> listUnarchivedCallObjects(timelineId, group))
+        .thenCompose(this::readCallRecords)
+        .thenApply(
+            calls ->
+                calls.stream()
+                    .filter(
+                        call -> call.partition() == group.id() && call.recoveryId() == recoveryId)
+                    .mapToLong(CallRecord::commitIndex)
+                    .reduce(0, Math::max));
+  }
+
+  /** Lists the newest objects of each replica that were open after the partition's last upload. */
+  private List<String> listUnarchivedCallObjects(long timelineId, Placement.Partition group)
+      throws IOException {
+    ArchiveStream stream = archive.findLastStream(timelineId, group.id());
+    SegmentRange last = stream == null ? null : stream.findSegment(Long.MAX_VALUE);
+    long minTime =
+        stream == null || last == null ? 0 : stream.readSegmentHeader(last).completeTimeMillis();
+    List<String> names = new ArrayList<>();
+    for (int nodeId : group.replicas()) {
+      archive.getCallRecords().listItems(timelineId, nodeId, minTime).reversed().stream()
+          .limit(MAX_CHECKED_CALL_OBJECT_COUNT)
+          .forEach(item -> names.add(item.name()));
+    }
+    return names;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,19 @@ public interface LogArchive {
 
   /** Stores {@code record}, and then runs {@code callback}. It gives up if the store stays down. */
   void writeCallRecord(long timelineId, CallRecord record, Runnable callback);
+
+  /** Lists the objects before {@code timelineId} that can have calls from {@code minTime} on. */
+  CompletableFuture<List<String>> listCallObjects(long timelineId, long minTime);
+
+  /** Reads the records of the objects with {@code names}, except those of damaged ones. */
+  CompletableFuture<List<CallRecord>> readCallRecords(List<String> names);
+
+  /**
+   * Finds the highest {@link CallRecord#commitIndex} of {@code group} and {@code recoveryId} among
+   * its replicas' newest records, or 0.
+   */
+  CompletableFuture<Long> findLastCallIndex(
+      long timelineId, Placement.Partition group, int recoveryId);
 
   /** Finds whether a restore has been planned, or a cluster has run, after {@code timelineId}. */
   CompletableFuture<Boolean> hasSuccessor(long timelineId);

@@ -98,6 +98,12 @@ public final class CallQueries {
     return table.listRowKeys(keyId, MAX_CALL_COUNT);
   }
 
+  /** Returns whether the call is queued or unresolved. */
+  boolean hasCall(KeyId keyId, String callId) {
+    return table.findRowKey(keyId, callId) != null
+        || journal.get(CallResults.createExpiredKey(keyId, callId)) != null;
+  }
+
   public boolean hasQueuedCall(KeyId keyId) {
     return !table.listRowKeys(keyId, 1).isEmpty();
   }

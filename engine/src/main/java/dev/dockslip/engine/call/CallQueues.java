@@ -598,6 +598,7 @@ public final class CallQueues {
           call.request().name(),
           call.request().service(),
           context.partition(),
+          context.host().getRecoveryId(),
           journal.getCommittedIndex(),
           startTime,
           context.clock().getTime(),

@@ -9,6 +9,7 @@ import java.time.Instant;
  * What the archive learns of a committed call before its first attempt. It omits the request. See
  * journal/call-records.md.
  *
+ * @param recoveryId that of the leader's term
  * @param commitIndex that of {@code partition} at {@code recordTime}, which includes the intent
  * @param startTime the time of the partition's header when the intent was written
  * @param recordTime that time when the leader created this record
@@ -19,6 +20,7 @@ public record CallRecord(
     String name,
     String service,
     int partition,
+    int recoveryId,
     long commitIndex,
     long startTime,
     long recordTime,
@@ -29,6 +31,7 @@ public record CallRecord(
         reader.readString(),
         reader.readString(),
         reader.readString(),
+        reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readVarint(),
         reader.readVarint(),
@@ -43,6 +46,7 @@ public record CallRecord(
         .writeString(name)
         .writeString(service)
         .writeVarint(partition)
+        .writeVarint(recoveryId)
         .writeVarint(commitIndex)
         .writeVarint(startTime)
         .writeVarint(recordTime)

@@ -29,10 +29,12 @@ public final class LostCallPauses {
   private byte @Nullable [] position;
 
   private @Nullable KeyId lastKeyId;
+  private @Nullable LostCallSearch search;
 
-  public LostCallPauses(LeaderContext context, KeyStore keys) {
+  public LostCallPauses(LeaderContext context, KeyStore keys, CallQueries openCalls) {
     this.context = context;
     this.keys = keys;
+    search = LostCallSearch.resume(context, openCalls);
     position = listCalls(Table.LOST_CALL.getPrefix(), 1).isEmpty() ? null : RowWriter.EMPTY_VALUE;
   }
 
@@ -48,12 +50,22 @@ public final class LostCallPauses {
   }
 
   public boolean hasWork() {
-    return position != null;
+    return position != null || (search != null && search.hasWork());
   }
 
-  /** Handles one page of rows. */
+  /** Returns whether the leader must take no other step, although this has none to take. */
+  public boolean isBlocking() {
+    return search != null && search.isBlocking();
+  }
+
+  /** Handles one page of rows, or else takes a step of the search. */
   public void runStep() {
     if (position == null) {
+      if (search != null && search.runStep()) {
+        search = null;
+        position = RowWriter.EMPTY_VALUE;
+        lastKeyId = null;
+      }
       return;
     }
     PurgePage.Slice slice = new PurgePage(context).readRows(Table.LOST_CALL.getPrefix(), position);

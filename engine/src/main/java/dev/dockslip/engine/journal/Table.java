@@ -101,7 +101,10 @@ public enum Table {
    * restore has lost.
    */
   ERASED_INPUT(84, Owner.HASH),
-  /** Key, time, call id: a call that a restore has lost, until a leader has paused its key. */
+  /**
+   * Key, time, call id: a call that a restore or recovery has lost, until a leader has paused its
+   * key.
+   */
   LOST_CALL(85, Owner.KEY),
   /** Outbox id: the origins of its messages in the last entry that has admitted any. */
   MESSAGE_ORIGINS(86, Owner.ALL_KEYS),
@@ -110,7 +113,9 @@ public enum Table {
    */
   ORPHAN_SEARCH(87, Owner.ALL_KEYS),
   /** Origin: an admitted message whose sending a recovery has lost, until it is repeated. */
-  ORPHAN_MESSAGE(88, Owner.ALL_KEYS);
+  ORPHAN_MESSAGE(88, Owner.ALL_KEYS),
+  /** One row: the last recovery whose {@link #LOST_CALL} rows were all stored. */
+  LOST_CALL_SEARCH(89, Owner.ALL_KEYS);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

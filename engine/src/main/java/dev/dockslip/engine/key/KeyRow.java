@@ -18,7 +18,7 @@ public final class KeyRow {
   /** Ends an {@link #error} that describes an unresolved call. */
   public static final String UNRESOLVED_CALL_SUFFIX = "must be resolved";
 
-  /** Starts an {@link #error} that lists the calls that a restore has lost. */
+  /** Starts an {@link #error} that lists the calls that a restore or recovery has lost. */
   public static final String LOST_CALL_PREFIX = "the key has lost calls";
 
   private static final int HAS_OPEN_INVOCATION = 1;

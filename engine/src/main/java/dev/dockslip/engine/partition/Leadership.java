@@ -2,6 +2,7 @@ package dev.dockslip.engine.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.history.LogScan;
@@ -33,7 +34,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -244,6 +247,30 @@ final class Leadership implements LeaderHost {
   @Override
   public void scanLog(Caller caller, LogScan scan) {
     engine.runOnLoop(() -> partition.getLogScanner().startScan(caller, scan));
+  }
+
+  @Override
+  public boolean hasArchive() {
+    return services.environment().archive() != null;
+  }
+
+  @Override
+  public <T> void queryArchive(
+      Function<LogArchive, CompletableFuture<T>> query,
+      Consumer<T> resultHandler,
+      Consumer<Throwable> failureHandler) {
+    engine.runOnLoop(
+        () -> {
+          var _ =
+              query
+                  .apply(requireNonNull(services.environment().archive()))
+                  .whenComplete(
+                      (result, failure) ->
+                          post(
+                              failure == null
+                                  ? () -> resultHandler.accept(result)
+                                  : () -> failureHandler.accept(failure)));
+        });
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.dockslip.engine.partition;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.spi.WorkerScheduler;
 import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The threads and the clock of a partition. */
 public interface PartitionEnvironment {
@@ -19,6 +21,10 @@ public interface PartitionEnvironment {
   /** Returns false if the order of invocations must not depend on which rows are in memory. */
   default boolean loadsRowsInAdvance() {
     return true;
+  }
+
+  default @Nullable LogArchive archive() {
+    return null;
   }
 
   WorkerScheduler workerScheduler();

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.processor;
 
+import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.call.CallOwner;
 import dev.dockslip.engine.call.PendingCall;
 import dev.dockslip.engine.history.LogScan;
@@ -17,7 +18,9 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.storage.state.RowReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,21 @@ public interface LeaderHost extends CallOwner {
 
   /** Runs {@code scan} outside the partition, and sends its answer to {@code caller}. */
   void scanLog(Caller caller, LogScan scan);
+
+  default boolean hasArchive() {
+    return false;
+  }
+
+  /**
+   * Runs {@code query} on the event loop, and then one of the handlers in a later round. Requires
+   * {@link #hasArchive}.
+   */
+  default <T> void queryArchive(
+      Function<LogArchive, CompletableFuture<T>> query,
+      Consumer<T> resultHandler,
+      Consumer<Throwable> failureHandler) {
+    throw new IllegalStateException("the node has no archive");
+  }
 
   /** Sends a request to another node, or to this one. It may be lost. */
   void sendToNode(int nodeId, Frame frame);

@@ -154,7 +154,7 @@ public final class PartitionProcessor {
     arrivals = new QueuedArrivals(clock.getTimeAt(clock.getNanoTime()));
     KeyStore keys = new KeyStore(context, timers, runQueue, inboxQuota, arrivals, clients);
     calls = Calls.resume(context, keys, runQueue);
-    lostCalls = new LostCallPauses(context, keys);
+    lostCalls = new LostCallPauses(context, keys, calls.queries());
     DeadLetters deadLetters = new DeadLetters(journal, streams);
     starter =
         new InvocationStarter(
@@ -316,7 +316,7 @@ public final class PartitionProcessor {
       lostCalls.runStep();
     }
     scheduler.setObligationsOnly(context.host().isThrottled());
-    while (allowsStep() && scheduler.selectStep()) {
+    while (!lostCalls.isBlocking() && allowsStep() && scheduler.selectStep()) {
       roundStepCount++;
       Execution run = scheduler.runStep();
       if (run != null && !quarantine.prepareRun(run)) {
@@ -370,7 +370,10 @@ public final class PartitionProcessor {
       return null;
     }
     scheduler.setObligationsOnly(context.host().isThrottled());
-    return lostCalls.hasWork() ? WorkClass.OBLIGATION : scheduler.findReadyClass();
+    if (lostCalls.hasWork()) {
+      return WorkClass.OBLIGATION;
+    }
+    return lostCalls.isBlocking() ? null : scheduler.findReadyClass();
   }
 
   /**

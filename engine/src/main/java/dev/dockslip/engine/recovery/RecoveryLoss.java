@@ -133,7 +133,8 @@ public record RecoveryLoss(
     journal.afterCommit(() -> context.host().setCallsSuspended(false));
   }
 
-  private static @Nullable RecoveryLoss loadLoss(Journal journal) {
+  /** Returns null once the loss is accepted. */
+  public static @Nullable RecoveryLoss loadLoss(Journal journal) {
     byte[] value = journal.get(ROW_KEY);
     if (value == null) {
       return null;

@@ -388,8 +388,17 @@ final class RecoveryPlanner {
               .reduce(lastTerm, Math::max);
     }
     int recoveryId =
-        Terms.getRecoveryId(
-            RecoveryIds.createFirstTerm(lastTerm, Instant.ofEpochMilli(request.wallClockMillis())));
+        RecoveryIds.selectExclusiveId(
+            Terms.getRecoveryId(
+                RecoveryIds.createFirstTerm(
+                    lastTerm, Instant.ofEpochMilli(request.wallClockMillis()))),
+            Terms.getRecoveryId(lastTerm),
+            placement.members().stream()
+                .map(Placement.Member::id)
+                .filter(id -> !placement.isRemoved(id))
+                .sorted()
+                .toList(),
+            states.keySet());
     Placement recovered = placement.mapGroups(group -> addRecovery(group, recoveryId));
     return new Placement(
         placement.clusterId(),

@@ -4,10 +4,12 @@ import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogWindow;
 import dev.dockslip.storage.log.PartitionLog;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +115,23 @@ final class ArchiveCheck {
     isQuerying = true;
     queryNanos = now;
     long timelineId = host.placement.timelineId();
+    CompletableFuture<Optional<ArchivedEntry>> lastEntry =
+        archive.findLastEntry(timelineId, partition);
+    CompletableFuture<Long> lastTimelineId = archive.findLastTimelineId();
+    Placement.Partition group = host.placement.findPartitionById(partition);
+    CompletableFuture<Long> lastCallIndex =
+        group == null
+            ? CompletableFuture.completedFuture(0L)
+            : archive.findLastCallIndex(
+                timelineId, group, Terms.getRecoveryId(log.getTerm(log.getLastIndex())));
     var _ =
-        archive
-            .findLastEntry(timelineId, partition)
-            .thenCombine(archive.findLastTimelineId(), Response::new)
+        CompletableFuture.allOf(lastEntry, lastTimelineId, lastCallIndex)
+            .thenApply(
+                _ ->
+                    new Response(
+                        lastEntry.resultNow(),
+                        lastTimelineId.resultNow(),
+                        lastCallIndex.resultNow()))
             .whenComplete(
                 (response, failure) ->
                     host.loop.execute(() -> handleResponse(timelineId, response, failure)));
@@ -141,7 +156,8 @@ final class ArchiveCheck {
         : "comparing the log with the archive";
   }
 
-  private record Response(Optional<ArchivedEntry> lastEntry, long lastTimelineId) {}
+  private record Response(
+      Optional<ArchivedEntry> lastEntry, long lastTimelineId, long lastCallIndex) {}
 
   private static String describeLaterTimeline(long timelineId) {
     return "the archive has timeline %016x of a later recovery or restore, which this node lacks"
@@ -187,14 +203,22 @@ final class ArchiveCheck {
       result = Result.MISMATCH;
       resultDetail = describeLaterTimeline(response.lastTimelineId());
     } else {
-      ArchivedEntry missing = response.lastEntry().filter(entry -> !holdsEntry(entry)).orElse(null);
-      result = missing == null ? Result.MATCH : Result.MISMATCH;
-      resultDetail =
-          missing == null
-              ? ""
-              : "the archive has entry %d of %s, which this node's log lacks"
-                  .formatted(missing.index(), Instant.ofEpochMilli(missing.timeMillis()));
+      resultDetail = describeMissingEntry(response);
+      result = resultDetail.isEmpty() ? Result.MATCH : Result.MISMATCH;
     }
+  }
+
+  /** A call's record precedes the upload of its entry, and so shows a shorter rollback. */
+  private String describeMissingEntry(Response response) {
+    ArchivedEntry missing = response.lastEntry().filter(entry -> !holdsEntry(entry)).orElse(null);
+    if (missing != null) {
+      return "the archive has entry %d of %s, which this node's log lacks"
+          .formatted(missing.index(), Instant.ofEpochMilli(missing.timeMillis()));
+    }
+    return response.lastCallIndex() > log.getLastIndex()
+        ? "the archive has the record of a call after entry %d, which this node's log lacks"
+            .formatted(response.lastCallIndex())
+        : "";
   }
 
   private boolean holdsEntry(ArchivedEntry archived) {

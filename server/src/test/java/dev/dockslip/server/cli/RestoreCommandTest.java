@@ -158,6 +158,7 @@ class RestoreCommandTest {
             "hold",
             "payments",
             /* partition= */ 0,
+            /* recoveryId= */ 0,
             /* commitIndex= */ Long.MAX_VALUE,
             time,
             time,

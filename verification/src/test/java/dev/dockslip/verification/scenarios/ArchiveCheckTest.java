@@ -2,7 +2,11 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.archive.Archive;
+import dev.dockslip.client.ProducerSettings;
+import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -84,6 +88,81 @@ class ArchiveCheckTest extends RecoveryScenario {
   }
 
   @Test
+  void rollbackWithinTheLagIsDetectedByACallRecord() {
+    store.setUnavailablePrefix(getArchiveDirectory());
+    processAndWait("second");
+    stopAllNodes();
+    store.setAvailable(true);
+
+    rollBackAllNodes();
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(describeWaits(1)).contains("the record of a call", MISMATCH_REASON);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECORD2-F9", message = "leader without the acknowledged event")
+  void rollbackWithinTheLagIsDetectedWithoutACall() {
+    eventHandler = SimulatedScenario::countAndEmit;
+    store.setUnavailablePrefix(getArchiveDirectory());
+    processAndWait("second");
+    stopAllNodes();
+    store.setAvailable(true);
+
+    rollBackAllNodes();
+
+    assertThat(cluster.findLeader(0)).as("leader without the acknowledged event").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryPausesTheKeysOfLostCalls(boolean isStoreDown) {
+    processAndWait("second");
+    String lostCallId = List.copyOf(services.getCallIds()).getLast();
+    rollBackAllNodes();
+    store.setAvailable(!isStoreDown);
+    applyRecovery(createOperator().ignoreArchive());
+    assertThat(readKey("key").paused()).isEqualTo(!isStoreDown);
+    store.setAvailable(true);
+    runFor(Duration.ofSeconds(5));
+    enableCalls();
+
+    var result = client.submitEvent(Submission.of(ITEMS, "key", "second"), "resent", Duration.ZERO);
+    runFor(Duration.ofSeconds(5));
+
+    awaitResult(result);
+    assertThat(services.getRequests()).containsExactly("first", "second");
+    assertThat(readKey("key").error())
+        .contains(lostCallId)
+        .doesNotContain(List.copyOf(services.getCallIds()).getFirst());
+  }
+
+  @Test
+  void keyThatAnOperatorHasResumedIsNotPausedByTheNextLeader() {
+    processAndWait("second");
+    rollBackAllNodes();
+    applyRecovery(createOperator().ignoreArchive());
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+
+    failOver();
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(readKey("key").paused()).isFalse();
+  }
+
+  @Test
+  void recoveryPausesNoKeyForACallThatIsOpenInItsCopy() {
+    services.responder = _ -> null;
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent("key", "open");
+    waitUntil("the call is sent", () -> services.getRequests().contains("open"));
+
+    restoreNodes(copyStorages(NodeStorage::copyFiles), 1, 2, 3);
+
+    assertThat(readKey("key").paused()).isFalse();
+  }
+
+  @Test
   void recoveryDiscardsArchivedEventsOnlyOnRequest() {
     Instant secondEventTime = getTrueTime();
     processAndWait("second");
@@ -99,6 +178,7 @@ class ArchiveCheckTest extends RecoveryScenario {
         .isAfter(secondEventTime.minusSeconds(1));
     applyRecovery(createOperator().ignoreArchive());
 
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
     processAndWait("third");
     assertThat(readCount("key")).isEqualTo(2);
     assertThat(services.getRequests())
@@ -235,6 +315,10 @@ class ArchiveCheckTest extends RecoveryScenario {
     Set<Integer> nodeIds =
         createOperator().runCommand(operator -> operator.getClusterAdmin().skipArchiveCheck());
     assertThat(nodeIds).containsExactly(1, 2, 3);
+  }
+
+  private String getArchiveDirectory() {
+    return new Archive(store, cluster.getPlacement().clusterId()).getPartitionDirectory(0, 0);
   }
 
   private void rollBackAllNodes() {

@@ -3,7 +3,6 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,11 +36,11 @@ class LateCopyTest extends RecoveryScenario {
     assertNewerCopyStaysIntact(isSnapshot);
   }
 
-  @Test
-  @ExpectedFailure(bugs = "J17", message = "started in the same second")
-  void nodesOfTwoRecoveriesInTheSameSecondKeepRunning() {
+  @ParameterizedTest
+  @ValueSource(ints = {20, 21, 22})
+  void nodesOfTwoRecoveriesInTheSameSecondKeepRunning(int seconds) {
     startClusterAndCopy();
-    Instant recoveryTime = getTrueTime().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+    Instant recoveryTime = getTrueTime().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS);
     recoverSoleNode(3, recoveryTime);
     recoverSoleNode(1, recoveryTime);
 
