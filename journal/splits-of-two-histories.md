@@ -30,5 +30,6 @@ Only the chosen design was built, so there are no numbers. The others failed on 
 
 ## What is left
 
-- The refusal above. Ending it needs outboxes that return a removed child's undelivered messages to the parent.
+- The refusal above, if a removed child has no kept child with its id and parent. With one, the running partitions' cursors pass to that child, and [the resend](messages-after-recovery.md) gives parent and child what each lacks. Without one, an outbox would have to delete the cursor, but it cannot tell a removed child from one that its node does not know yet. The archive's cut rules would also reject the messages that were received from that child.
+- A copy that the previous release has kept, or a poll at format 4. That release stores no lineage and cannot read one, and a closed copy's rows lack it, as above. Not attempted again.
 - If a split was pending in the kept copy's placement and finished in the running one, its child counts as discarded. Should the kept parent have cut over in that instant, the child waits for its keys, and its copies stay.

@@ -10,5 +10,5 @@
   - `Lineage.isKnownTo` compares parent and first hash, so a wrong child stops a partition instead of answering.
   - A node's HTTP API connects a new client when a recovery has undone a split.
 - **Cost:** one metadata value per timeline, and a field in the poll from format 5 on. A node with a lost child is not ready until it is emptied or chosen.
-- **Limits:** `--source-node` is refused if the histories have different splits and a partition without a kept copy would remain. A copy that diverged under an earlier release has no lineage, and a poll in format 4 carries none, so such a parent still waits for its child.
+- **Limits:** `--source-node` is refused if it would remove a child whose id and parent no kept child has, and a partition without a kept copy would remain. A copy that diverged under an earlier release has no lineage, and a poll in format 4 carries none, so such a parent still waits for its child.
 - **Test:** `SplitHistoryTest`.

@@ -208,12 +208,13 @@ final class KeptSplits {
             .filter(group -> !removedIds.contains(group.id()))
             .filter(group -> !group.isSameSplit(keptChildren.get(group.id())))
             .toList();
-    // A partition of the running history may hold messages for a removed child.
+    // An outbox of the running history may have a cursor for a removed child. A kept child with
+    // that id and parent takes it over, and is sent the earlier messages again.
+    boolean leavesCursor = !removedIds.stream().allMatch(this::hasKeptSuccessor);
     List<Integer> conflictingIds =
         remaining.stream()
             .map(Placement.Partition::id)
-            .filter(
-                id -> addedIds.contains(id) || (!removedIds.isEmpty() && !chosenIds.contains(id)))
+            .filter(id -> addedIds.contains(id) || (leavesCursor && !chosenIds.contains(id)))
             .toList();
     if (!conflictingIds.isEmpty()) {
       refusal =
@@ -222,6 +223,12 @@ final class KeptSplits {
       return current;
     }
     return current.withPartitions(remaining).addPartitions(new ArrayList<>(keptChildren.values()));
+  }
+
+  private boolean hasKeptSuccessor(int childId) {
+    Placement.Partition kept = keptChildren.get(childId);
+    return kept != null
+        && kept.isChildOf(requireNonNull(current.getGroup(childId).origin()).parentId());
   }
 
   private RecoveryMessage.@Nullable Copy findChosenCopy(Placement.Partition group) {

@@ -97,7 +97,7 @@ final class SplitHistoryTest extends SplitScenario {
 
   @Test
   void conflictBesideARunningPartitionIsRefused() {
-    createConflictBesideAnIdlePartition();
+    createConflictBesideAnIdlePartition("4", "6 2");
 
     Response.RecoveryPlan plan = createOperator().setSourceNode(1).recover();
 
@@ -106,10 +106,48 @@ final class SplitHistoryTest extends SplitScenario {
     assertThat(describeWaits(1)).contains("a copy is kept");
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 6", "6, 2", "4 2, 6"})
+  void keptCopyWithConflictingSplitsContinuesBesideARunningPartition(
+      String keptSplits, String discardedSplits) {
+    createConflictBesideAnIdlePartition(keptSplits, discardedSplits);
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(activeKeys, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 6", "6, 2", "4 2, 6"})
+  void messagesForARemovedChildReachTheKeptOwnersOnce(String keptSplits, String discardedSplits) {
+    createConflictBesideAnIdlePartition(keptSplits, discardedSplits);
+    String sender = findKey("sender", 8 * HASH_UNIT, Long.MAX_VALUE);
+    eventHandler =
+        (context, event) -> {
+          if (context.key().equals(sender)) {
+            activeKeys.forEach(key -> context.send(ITEMS, key, event));
+          } else {
+            countAndEmit(context, event);
+          }
+        };
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent(sender, "to the discarded history");
+    runFor(Duration.ofSeconds(5));
+    assertCounts(activeKeys, 3);
+
+    applyRecovery(createOperator().setSourceNode(1));
+
+    assertCounts(activeKeys, 4);
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent(sender, "to the kept history");
+    runFor(Duration.ofSeconds(5));
+    assertCounts(activeKeys, 5);
+  }
+
   @Test
   @ExpectedFailure(bugs = "OPS-F1", message = "both histories have split")
-  void keptCopyWithConflictingSplitsContinuesBesideARunningPartition() {
-    createConflictBesideAnIdlePartition();
+  void keptCopyWithFewerSplitsContinuesBesideARunningPartition() {
+    createConflictBesideAnIdlePartition("4", "6 2");
 
     applyRecovery(createOperator().setSourceNode(1));
 
@@ -236,10 +274,10 @@ final class SplitHistoryTest extends SplitScenario {
   }
 
   /** Only partition 0 has events, so node 1 keeps no copy of partition 1. */
-  private void createConflictBesideAnIdlePartition() {
+  private void createConflictBesideAnIdlePartition(String keptSplits, String discardedSplits) {
     startCluster();
     activeKeys = KEYS.stream().filter(key -> Placement.hashKey(key) < 8 * HASH_UNIT).toList();
-    createTwoHistories("4", "6");
+    createTwoHistories(keptSplits, discardedSplits);
   }
 
   private void runSplits(String positions) {
