@@ -9,6 +9,7 @@ import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
@@ -72,6 +73,22 @@ class LostCallTest extends ArchiveScenario {
     awaitResult(result);
     assertThat(readCount("key")).isEqualTo(1);
     assertThat(listPausedKeys()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "N4", message = "ids of the hold.*Expected size: 1 but was: 2")
+  void holdDuringAnOutageOfTheStoreIsNotRepeated() throws IOException {
+    startArchivedCluster();
+    store.setAvailable(false);
+    processEvent("key", "hold");
+    restoreCluster(RestoreTarget.LATEST, 3);
+    enableCalls();
+    producer = openProducer(ProducerSettings.anonymous());
+
+    var _ = submitEvent("key", "hold");
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getCallIds()).as("ids of the hold").hasSize(1);
   }
 
   @Test

@@ -83,6 +83,19 @@ class MessageRepairTest extends RecoveryScenario {
     assertThat(countLostMessages()).isEqualTo(1);
   }
 
+  @Test
+  @ExpectedFailure(bugs = "K15", message = "messages after the recovery.*expired")
+  void messageThatTheLogLacksIsSentAgain() {
+    startCopysets();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("expired", sender, receiver);
+    overwriteLog(sender);
+
+    restoreNodes(copies, SECOND_NODES);
+
+    assertThat(readNames(receiver)).as("messages after the recovery").contains("expired");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void archiveHasTheMessagesOnceItsStoreIsUp(boolean staysDown) {
