@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults at every step of a split, from the child's election to the parent's cleanup. */
 final class SplitFaultTest extends SplitScenario {
@@ -186,15 +187,19 @@ final class SplitFaultTest extends SplitScenario {
                 .isEqualTo(Placement.hashKey(key) < MIDDLE_HASH ? 2 : 1));
   }
 
-  @Test
-  void lossReportCountsNoMessageForAnotherPartition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossReportCountsNoMessageForAnotherPartition(boolean isLogOverwritten) {
     List<NodeStorage> copies = sendMessagesAroundCopies(/* senderKey= */ KEPT_KEY);
+    for (int count = 0; count < 300 && isLogOverwritten; count++) {
+      processEvent(KEPT_KEY, createRandomText(10_000));
+    }
     restoreNodes(copies, 1, 2, 3);
     client = connectClient(new SimulatedClient(cluster, "later-client"));
 
     assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
         .extracting(LossReport.PartitionLoss::partition, LossReport.PartitionLoss::lostMessageCount)
-        .containsExactly(tuple(CHILD, 5L));
+        .containsExactly(tuple(CHILD, isLogOverwritten ? 5L : 0L));
   }
 
   @Test
