@@ -39,7 +39,7 @@ class WallClockTest {
   private static final Map<String, String> REASONS_BY_METHOD =
       Map.ofEntries(
           entry("client.RecoveryOptions.createRequest", OPERATOR),
-          entry("engine.Node.<init>", SOURCE),
+          entry("engine.Node.<init>", "passes the clock on, and expires its own old crashes"),
           entry("engine.Node.enableHandlerWarmUp", "the time of runs whose results are discarded"),
           entry("engine.replication.HostContext.<init>", NEW_ID),
           entry("engine.replication.InboundLink.sendPong", SAMPLE),
@@ -51,7 +51,8 @@ class WallClockTest {
           entry("server.ClusterRestore.createPlan", NEW_ID),
           entry("server.ClusterRestore.previewPlan", NEW_ID),
           entry("server.DockslipServer.start", SOURCE),
-          entry("server.DockslipServer.createEnvironment", SOURCE),
+          entry(
+              "server.DockslipServer.createEnvironment", "passes the clock on, and dates a crash"),
           entry("server.DeletedDataPurge.<init>", "measures the downtime; a future time is due"),
           entry("server.DeletedDataPurge.saveProgress", "lets the next start measure the downtime"),
           entry("server.DeletedDataPurge.poll", LABEL),
@@ -69,7 +70,7 @@ class WallClockTest {
               "a validity with a tolerance, which TLS requires"),
           entry("server.security.TlsSecurity.applyCertificates", "only logs a warning"),
           entry("server.tracing.SpanExport.exportInvocation", LABEL),
-          entry("storage.state.StoreRepair.replaceStore", LABEL));
+          entry("storage.state.StoreRepair.createCorruptPath", LABEL));
 
   @Test
   void onlyTheListedMethodsReadTheWallClock() {
