@@ -1,5 +1,6 @@
 """Sends idempotent requests, and repeats them on other nodes."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -14,6 +15,7 @@ from typing import Any, NamedTuple
 _TRANSIENT_STATUSES = (429, 502, 503, 504)
 _ATTEMPT_TIMEOUT_SECONDS = 20
 _MAX_BACKOFF_SECONDS = 1.0
+_CHUNK_BYTES = 1 << 16
 _PROBLEM_PREFIX = "urn:dockslip:problem:"
 _OUTCOMES = ("not_applied", "failed", "unknown")
 
@@ -41,6 +43,7 @@ class _Failure(NamedTuple):
     problem: Mapping[str, Any]
     is_transient: bool
     retry_after: float = 0
+    is_untrusted: bool = False
 
 
 def encode_json(value: Any) -> str:
@@ -71,6 +74,7 @@ class Transport:
         if token and not (token.isascii() and token.isprintable()):
             raise ValueError("token must be printable ASCII")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._ca_file = ca_file and os.path.abspath(ca_file)
         self._tls_context = ssl.create_default_context(cafile=ca_file)
         self._timeout = timeout
         # A node that hangs leaves time for two others.
@@ -92,19 +96,18 @@ class Transport:
         deadline = time.monotonic() + self._timeout + wait
         backoff = 0.05
         may_be_applied = False
+        untrusted_count = 0
         while True:
-            try:
-                answer = self._send_attempt(path, expected_member, body, headers or {}, wait)
-            except ssl.SSLCertVerificationError as error:
-                problem = {"type": "no-response", "detail": str(error), "outcome": "not_applied"}
-                raise DockslipError(problem, may_be_applied) from error
+            answer = self._send_attempt(path, expected_member, body, headers or {}, wait)
             if not isinstance(answer, _Failure):
                 return answer
             if answer.is_transient:
                 self.close()
                 self._local.node_index += 1
             delay = max(answer.retry_after, random.uniform(backoff / 2, backoff))
-            if not answer.is_transient or time.monotonic() + delay >= deadline:
+            untrusted_count = untrusted_count + 1 if answer.is_untrusted else 0
+            is_final = not answer.is_transient or untrusted_count == len(self._nodes)
+            if is_final or time.monotonic() + delay >= deadline:
                 raise DockslipError(answer.problem, may_be_applied)
             may_be_applied |= answer.problem["outcome"] == "unknown"
             time.sleep(delay)
@@ -129,20 +132,24 @@ class Transport:
         if connection.sock is not None:
             connection.sock.settimeout(connection.timeout)
         origin = f"{connection.host}:{connection.port}"
-        content_type = {} if body is None else {"Content-Type": "application/json"}
+        payload = memoryview((body or "").encode())
+        # The socket's timeout covers a whole write, so one write would limit the upload's duration.
+        chunks = (payload[start : start + _CHUNK_BYTES] for start in range(0, len(payload), _CHUNK_BYTES))
+        content_headers = {"Content-Type": "application/json", "Content-Length": str(len(payload))}
         try:
             connection.request(
                 "GET" if body is None else "POST",
                 path,
-                None if body is None else body.encode(),
-                {**self._headers, **content_type, **headers},
+                None if body is None else chunks,
+                {**self._headers, **({} if body is None else content_headers), **headers},
             )
             response = connection.getresponse()
             content = response.read()
         except (OSError, http.client.HTTPException) as error:
             self.close()
             if isinstance(error, ssl.SSLCertVerificationError):
-                raise
+                problem = {"type": "no-response", "detail": f"{origin}: {error}", "outcome": "not_applied"}
+                return _Failure(problem, is_transient=True, is_untrusted=True)
             return _create_unknown_failure(f"{origin}: {error!r}")
         except BaseException:
             self.close()  # The connection may hold half of a request.
@@ -165,16 +172,25 @@ class Transport:
         if state.get("pid") != os.getpid():
             self.close()  # A forked child would read the responses to its parent's requests.
             state["pid"] = os.getpid()
+        if "connection" in state and state["connection"].sock is None:
+            self.close()  # It would reconnect by itself, with its earlier authorities.
         if "connection" not in state:
             index = state.setdefault("node_index", random.randrange(len(self._nodes)))
             node = self._nodes[index % len(self._nodes)]
             state["connection"] = (
-                http.client.HTTPSConnection(node.netloc, context=self._tls_context)
+                http.client.HTTPSConnection(node.netloc, context=self._load_tls_context())
                 if node.scheme == "https"
                 else http.client.HTTPConnection(node.netloc)
             )
         connection: http.client.HTTPConnection = state["connection"]
         return connection
+
+    def _load_tls_context(self) -> ssl.SSLContext:
+        """Reads ca_file again, and keeps the previous authorities while it is invalid."""
+        if self._ca_file:
+            with contextlib.suppress(OSError):
+                self._tls_context = ssl.create_default_context(cafile=self._ca_file)
+        return self._tls_context
 
 
 def _parse_object(content: bytes) -> dict[str, Any] | None:

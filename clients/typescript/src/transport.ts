@@ -1,7 +1,8 @@
 import http from "node:http";
 import https from "node:https";
-import { text as readText } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { AuthorityFileAgent } from "./authority.js";
+import { exchangeMessages } from "./exchange.js";
 
 const TRANSIENT_STATUSES = [429, 502, 503, 504];
 const ATTEMPT_TIMEOUT_MILLIS = 20_000;
@@ -13,7 +14,9 @@ export interface ClientOptions {
   /** The HTTP addresses of some nodes. */
   urls: string[];
   token?: string;
-  /** The cluster's certificate authority, in PEM. */
+  /** The file of the cluster's certificate authorities, in PEM. It is read for each new connection. */
+  caFile?: string;
+  /** Replaces `caFile` with its contents, which then do not follow a rotation. */
   caCertificate?: string;
   /** How long a request is retried; 60,000 by default. */
   timeoutMillis?: number;
@@ -57,13 +60,14 @@ export interface Request {
   waitMillis?: number;
 }
 
-type Answer = { document: object } | { problem: Problem; isTransient: boolean; retryAfterMillis: number };
+type Answer = { document: object } | { problem: Problem; isTransient: boolean; retryAfterMillis: number; isUntrusted?: boolean };
 
 /** Sends idempotent requests, and moves to the next node after a transient failure. */
 export class Transport {
   readonly #nodes: URL[];
   readonly #options: ClientOptions;
   readonly #timeoutMillis: number;
+  readonly #agent: https.Agent | undefined;
   #nodeIndex: number;
 
   constructor(options: ClientOptions) {
@@ -75,6 +79,10 @@ export class Transport {
     if (token && !/^[ -~]+$/.test(token)) {
       throw new TypeError("token must be printable ASCII");
     }
+    if (options.caFile && options.caCertificate) {
+      throw new TypeError("caFile and caCertificate exclude each other");
+    }
+    this.#agent = options.caFile ? new AuthorityFileAgent(options.caFile) : undefined;
     this.#options = { ...options, token };
     this.#timeoutMillis = options.timeoutMillis ?? 60_000;
     this.#nodeIndex = Math.floor(Math.random() * this.#nodes.length);
@@ -83,18 +91,22 @@ export class Transport {
   async sendRequest<T>(request: Request): Promise<T> {
     const deadline = performance.now() + this.#timeoutMillis + (request.waitMillis ?? 0);
     let mayBeApplied = false;
+    let untrustedCount = 0;
+    // Concurrent requests move `#nodeIndex`, so each has its own, and reaches every node.
+    let nodeIndex = this.#nodeIndex;
     for (let backoffMillis = 50; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
-      const nodeIndex = this.#nodeIndex;
       const answer = await this.#sendAttempt(this.#nodes[nodeIndex], request);
       if ("document" in answer) {
         return answer.document as T;
       }
-      const { problem, isTransient, retryAfterMillis } = answer;
+      const { problem, isTransient, retryAfterMillis, isUntrusted } = answer;
+      untrustedCount = isUntrusted ? untrustedCount + 1 : 0;
       if (isTransient) {
-        this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+        nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+        this.#nodeIndex = nodeIndex;
       }
       const delayMillis = Math.max(retryAfterMillis, (backoffMillis * (1 + Math.random())) / 2);
-      if (!isTransient || performance.now() + delayMillis >= deadline) {
+      if (!isTransient || untrustedCount === this.#nodes.length || performance.now() + delayMillis >= deadline) {
         throw new DockslipError(problem, mayBeApplied);
       }
       mayBeApplied ||= problem.outcome === "unknown";
@@ -116,17 +128,16 @@ export class Transport {
         ...request.headers,
       },
       ca: caCertificate,
-      signal: AbortSignal.timeout(Math.ceil(timeoutMillis + (request.waitMillis ?? 0))),
+      agent: node.protocol === "https:" ? this.#agent : undefined,
     });
     let response: http.IncomingMessage;
     let content: string;
     try {
-      response = await new Promise((resolve, reject) => outgoing.on("response", resolve).on("error", reject).end(request.body));
-      content = await readText(response);
+      ({ response, content } = await exchangeMessages(outgoing, request.body, timeoutMillis + (request.waitMillis ?? 0)));
     } catch (error) {
       if (/CERT|SIGNATURE/.test((error as NodeJS.ErrnoException).code ?? "")) {
         const problem: Problem = { type: "no-response", detail: `${node.host}: ${error}`, outcome: "not_applied" };
-        return { problem, isTransient: false, retryAfterMillis: 0 };
+        return { problem, isTransient: true, retryAfterMillis: 0, isUntrusted: true };
       }
       return createUnknownFailure(`${node.host}: ${error}`);
     }
