@@ -229,15 +229,17 @@ public final class ArchiveStream {
    * Writes {@code segment}, unless the store has lost {@code previous}. The second check covers a
    * volume that is unmounted during the write.
    */
-  public void appendSegment(Segment segment, SegmentRange previous) throws IOException {
+  public void appendSegment(Segment segment, SegmentRange previous, int formatVersion)
+      throws IOException {
     var _ = readStart(getSegmentName(previous), 1);
-    writeSegment(segment);
+    writeSegment(segment, formatVersion);
     var _ = readStart(getSegmentName(previous), 1);
   }
 
-  public void writeSegment(Segment segment) throws IOException {
+  /** {@code formatVersion} is that of the placement, so that an older release refuses the log. */
+  public void writeSegment(Segment segment, int formatVersion) throws IOException {
     String name = getSegmentName(segment.getRange());
-    archive.putObject(name, segment.encode(name));
+    archive.putObject(name, segment.encode(name, formatVersion));
   }
 
   /** Returns the checkpoint with the highest index, up to {@code maxIndex}, or null. */

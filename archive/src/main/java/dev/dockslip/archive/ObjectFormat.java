@@ -18,10 +18,18 @@ final class ObjectFormat {
   private static final int MAGIC = 0x44534152; // "DSAR"
   private static final int VERSION = 1;
 
-  /** Only plans have it. A release without it would restore other rows than its peers. */
+  /** Plans have it, since a release without it would restore other rows than its peers. */
   static final int PLAN_VERSION = 2;
 
+  /** The first cluster format whose entries a release with only {@link #VERSION} cannot apply. */
+  private static final int PLAN_FORMAT_VERSION = 5;
+
   private ObjectFormat() {}
+
+  /** Returns the version of a segment of a cluster at {@code formatVersion}. */
+  static int getSegmentVersion(int formatVersion) {
+    return formatVersion < PLAN_FORMAT_VERSION ? VERSION : PLAN_VERSION;
+  }
 
   /** Returns a writer that holds the encoding, and has room for {@code extraBytes} after it. */
   static ByteWriter encode(String name, ByteWriter body, int extraBytes) {

@@ -94,13 +94,14 @@ public record Segment(SegmentHeader header, List<Entry> entries) {
     return header.start().advancePast(entries);
   }
 
-  byte[] encode(String name) {
+  byte[] encode(String name, int formatVersion) {
     ByteWriter body = new ByteWriter();
     header.writeTo(body);
     body.writeList(entries, (entry, target) -> target.writeVarint(entry.payload().length));
     int entryBytes =
         entries.stream().mapToInt(entry -> entry.payload().length + ENTRY_OVERHEAD_BYTES).sum();
-    ByteWriter writer = ObjectFormat.encode(name, body, entryBytes);
+    ByteWriter writer =
+        ObjectFormat.encode(name, ObjectFormat.getSegmentVersion(formatVersion), body, entryBytes);
     for (Entry entry : entries) {
       writer
           .writeLong(entry.term())

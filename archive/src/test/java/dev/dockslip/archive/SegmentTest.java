@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.archive.PartitionSummary;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.raft.Entry;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,7 @@ class SegmentTest {
               new Entry(7, 3, Entry.Type.NO_OP, new byte[0]),
               new Entry(8, 3, Entry.Type.COMMAND, new byte[] {1, 2, 3})));
 
-  private final byte[] contents = SEGMENT.encode(NAME);
+  private final byte[] contents = SEGMENT.encode(NAME, FormatVersions.MAX);
 
   @Test
   void decodesWhatWasEncoded() throws ArchiveException {

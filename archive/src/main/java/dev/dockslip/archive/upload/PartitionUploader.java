@@ -254,12 +254,13 @@ final class PartitionUploader implements LogUploader {
             new SegmentHeader(
                 new LogPoint(entry, base.summary()), timeMillis, base.manifest().logOffset()),
             List.of());
+    int formatVersion = source.getFormatVersion();
     runRequest(
         () -> {
           // The volume may have changed since, if the stream started in an empty mount point.
           var _ = node.archive.readTimeline(timelineId);
           var _ = stream.readCheckpoint(checkpoint.index());
-          stream.writeSegment(segment);
+          stream.writeSegment(segment, formatVersion);
           return new StoredStream(Tail.create(segment, segment.computeEndPoint()), base.manifest());
         },
         this::startUploading,
@@ -304,12 +305,13 @@ final class PartitionUploader implements LogUploader {
     long lastIndex = Math.min(commitIndex, start.getIndex() + Segment.MAX_ENTRY_COUNT);
     LogWindow window = source.openWindow(start.getIndex() + 1, lastIndex);
     ClockBounds bounds = source.findClockBounds();
+    int formatVersion = source.getFormatVersion();
     runRequest(
         () -> {
           timelineStart.correctStart(bounds);
           List<Entry> entries = readEntries(window, start.getIndex() + 1, lastIndex);
           boolean isComplete = start.getIndex() + entries.size() >= commitIndex;
-          return writeSegment(start, entries, isComplete ? commitTimeMillis : 0);
+          return writeSegment(start, entries, isComplete ? commitTimeMillis : 0, formatVersion);
         },
         end -> {
           isBehind = end.getIndex() < commitIndex;
@@ -339,7 +341,8 @@ final class PartitionUploader implements LogUploader {
     return entries;
   }
 
-  private Tail writeSegment(Tail start, List<Entry> entries, long commitTimeMillis)
+  private Tail writeSegment(
+      Tail start, List<Entry> entries, long commitTimeMillis, int formatVersion)
       throws IOException {
     LogPoint end = start.point().advancePast(entries);
     long costBytes =
@@ -358,7 +361,7 @@ final class PartitionUploader implements LogUploader {
         stream.getErasures().writeErasures(entry);
       }
     }
-    stream.appendSegment(segment, start.range());
+    stream.appendSegment(segment, start.range(), formatVersion);
     return Tail.create(segment, end);
   }
 

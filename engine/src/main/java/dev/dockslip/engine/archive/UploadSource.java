@@ -12,6 +12,9 @@ public interface UploadSource {
 
   long getLastIndex();
 
+  /** Returns the format version of the node's placement. */
+  int getFormatVersion();
+
   long getCommitIndex();
 
   /** Returns the term of {@code index}, or 0 if the Raft log does not know it. */

@@ -178,6 +178,11 @@ final class ReplicaArchiver implements UploadSource {
   }
 
   @Override
+  public int getFormatVersion() {
+    return host.placement.formatVersion();
+  }
+
+  @Override
   public long getLastIndex() {
     return log.getLastIndex();
   }

@@ -13,6 +13,7 @@ import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.replication.PartitionStatus;
 import dev.dockslip.protocol.Deployment;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -173,7 +174,9 @@ class ArchiveUploadTest extends ArchiveScenario {
     store.setAvailable(false);
     processEvent("key", "event");
     store.setAvailable(true);
-    getStream().writeSegment(new Segment(new SegmentHeader(end, 0, 0), List.of(other)));
+    getStream()
+        .writeSegment(
+            new Segment(new SegmentHeader(end, 0, 0), List.of(other)), FormatVersions.MAX);
 
     findLeader().losePower();
     processEvent("key", "event");

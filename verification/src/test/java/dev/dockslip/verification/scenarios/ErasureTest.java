@@ -11,6 +11,7 @@ import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Request;
@@ -157,7 +158,9 @@ final class ErasureTest extends ErasureScenario {
     long timelineId = plan.source().id();
     getArchive()
         .getStream(timelineId, 0, /* recoveryId= */ 1)
-        .writeSegment(getArchive().getStream(timelineId, 0, /* recoveryId= */ 0).readLastSegment());
+        .writeSegment(
+            getArchive().getStream(timelineId, 0, /* recoveryId= */ 0).readLastSegment(),
+            FormatVersions.MAX);
 
     assertThat(
             new LaterErasures(plan, plan.partitions().getFirst(), getArchive(), Runnable::run)
