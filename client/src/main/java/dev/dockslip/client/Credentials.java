@@ -2,7 +2,6 @@ package dev.dockslip.client;
 
 import dev.dockslip.client.netty.NettyEventLoop;
 import dev.dockslip.client.netty.NettyNetwork;
-import dev.dockslip.client.netty.TlsContexts;
 import dev.dockslip.protocol.message.TokenFrame;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.Network;
@@ -12,7 +11,8 @@ import java.util.regex.Pattern;
 /**
  * What a client needs for a secured cluster.
  *
- * @param caCertificateFile the certificates, in PEM, of the authorities that may sign a node's
+ * @param caCertificateFile the certificates, in PEM, of the authorities that may sign a node's;
+ *     read for each new connection
  * @param token sent only to a node whose certificate is valid for the host that was dialed
  */
 public record Credentials(Path caCertificateFile, String token) {
@@ -32,7 +32,8 @@ public record Credentials(Path caCertificateFile, String token) {
 
   /** Returns a network whose connections use TLS and start with the token. */
   Network createNetwork(NettyEventLoop eventLoop) {
-    Network network = new NettyNetwork(eventLoop, TlsContexts.createForClient(caCertificateFile));
+    Network network =
+        new NettyNetwork(eventLoop, new AuthorityFile(caCertificateFile)::loadContexts);
     return (address, listener) -> {
       Connection connection = network.connect(address, listener);
       connection.send(TokenFrame.encode(token));

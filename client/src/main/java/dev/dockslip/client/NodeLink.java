@@ -70,6 +70,10 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   private @Nullable ScheduledWriter scheduledWriter;
   private boolean ready;
   private boolean hasFailed;
+
+  /** Set by each handshake. Before the first one, the caller's exception names the failure. */
+  private boolean warnsOfTlsFailure;
+
   private boolean metadataRequested;
   private long lastRequestId;
   private long silentTicks;
@@ -269,6 +273,10 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
   public void onClose(Connection source) {
     if (source.equals(connection)) {
       String tlsFailure = source.getTlsFailure();
+      if (tlsFailure != null && warnsOfTlsFailure) {
+        warnsOfTlsFailure = false;
+        LOGGER.warn("Cannot reconnect to {}, which failed in TLS: {}", address, tlsFailure);
+      }
       disconnect(
           tlsFailure == null ? "refused or closed the connection" : "failed in TLS: " + tlsFailure);
     }
@@ -329,6 +337,7 @@ final class NodeLink implements ConnectionListener, ClientLoop.Activity {
     }
     boolean handshake = !ready;
     ready = true;
+    warnsOfTlsFailure = true;
     reconnectBackoff.reset();
     recordFormatVersion(metadata.placement().formatVersion());
     if (handshake) {

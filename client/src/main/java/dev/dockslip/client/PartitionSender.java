@@ -220,7 +220,8 @@ final class PartitionSender implements Route.Observer {
     if (unaccepted != null
         && unaccepted.getQueueTimeNanos() - cutoffNanos <= 0
         && !(session.getSettings().restartsTimeoutOnProgress()
-            && lastProgressNanos - cutoffNanos > 0)) {
+            && (lastProgressNanos - cutoffNanos > 0
+                || isBehindOtherPartitions(unaccepted, nowNanos)))) {
       session.fail(
           new DockslipException(
               DockslipException.Reason.TIMEOUT,
@@ -356,6 +357,21 @@ final class PartitionSender implements Route.Observer {
     }
   }
 
+  /**
+   * Returns whether the request for {@code input} may be queued behind other partitions' batches,
+   * which still get accepted. Only those that were sent before it was overdue count, so the timeout
+   * of a partition that does not answer ends.
+   */
+  private boolean isBehindOtherPartitions(PendingInput input, long nowNanos) {
+    long timeoutNanos = session.getSettings().deliveryTimeout().toNanos();
+    ProducerSession.Acceptance acceptance = session.getLastAcceptance();
+    return inFlightCount > 0
+        && acceptance != null
+        && nowNanos - acceptance.timeNanos() < timeoutNanos
+        && (acceptance.sendTimeNanos() - input.getQueueTimeNanos() < timeoutNanos
+            || acceptance.sendTimeNanos() - lastProgressNanos < timeoutNanos);
+  }
+
   private boolean isNextInputRepeat() {
     PendingInput next =
         ledger.getLastBatchedPosition() <= lastRepeatPosition && lastRepeatPosition > 0
@@ -444,6 +460,11 @@ final class PartitionSender implements Route.Observer {
               && batch.getLastPosition() > lastRepeatPosition) {
             window.applyCredit(
                 produced.credit(), loop.getNanoTime() - sendTimeNanos, unansweredCount);
+          }
+          if (session.getSettings().restartsTimeoutOnProgress()
+              && response instanceof Response.Produced
+              && !batch.isQuery()) {
+            session.recordAcceptance(sendTimeNanos);
           }
           handleResponse(batch, request, previousAccepted, response);
         });

@@ -28,6 +28,9 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
 
   private record Flush(long position, RefusedInputs refusals, CompletableFuture<Void> result) {}
 
+  /** When a batch was sent, and when its partition's acceptance arrived. */
+  record Acceptance(long sendTimeNanos, long timeNanos) {}
+
   private final Router router;
   private final ProducerSettings settings;
   private final ProducerIdentity identity;
@@ -45,6 +48,7 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private PositionToken token;
   private boolean hasLoggedUsedPosition;
   private long lastBroadcastTimeNanos;
+  private @Nullable Acceptance lastAcceptance;
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -242,6 +246,16 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     long oldestPosition =
         requireNonNull(senders.get(report.query.partition())).reportInputs(report);
     report.addSourceTime(sourceTimes.findEarliestTime(Math.min(oldestPosition, nextPosition)));
+  }
+
+  /** Records that a partition has accepted a batch that was sent at {@code sendTimeNanos}. */
+  void recordAcceptance(long sendTimeNanos) {
+    lastAcceptance = new Acceptance(sendTimeNanos, router.getLoop().getNanoTime());
+  }
+
+  /** Returns the latest of {@link #recordAcceptance}, or null. */
+  @Nullable Acceptance getLastAcceptance() {
+    return lastAcceptance;
   }
 
   /** Called by a sender after it has completed inputs. */

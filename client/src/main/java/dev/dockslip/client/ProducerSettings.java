@@ -158,8 +158,9 @@ public record ProducerSettings(
   }
 
   /**
-   * Restarts the delivery timeout of a partition's unaccepted inputs whenever it accepts a batch.
-   * That suits a bulk load, whose buffer can hold more work than fits into the timeout.
+   * Restarts the delivery timeout of a partition's unaccepted inputs whenever it accepts a batch,
+   * or another partition accepts one behind which they may be queued on a slow link. That suits a
+   * bulk load, whose buffer can hold more work than fits into the timeout.
    */
   public ProducerSettings withTimeoutRestartOnProgress() {
     return new ProducerSettings(

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubscriptionMember.class);
   private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final int RENEWALS_PER_SESSION_TIMEOUT = 4;
 
   /** How long a closing instance tries to acknowledge, and then to leave the member list. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
@@ -49,9 +50,11 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private String memberName = "";
   private @Nullable PartitionCall<?> joinCall;
   private long heartbeatTimeNanos;
+  private long renewalTimeNanos;
   private int partitionCount;
   private boolean hasRequestedNamePartition;
   private boolean closing;
+  private boolean isLeaving;
   private @Nullable DockslipException failure;
 
   private SubscriptionMember(Router router, Delivery<?> delivery) {
@@ -141,6 +144,8 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     if (joinCall == null
         && (nowNanos - heartbeatTimeNanos >= 0 || router.getRoutes().size() != partitionCount)) {
       sendHeartbeat();
+    } else if (joinCall != null && !isLeaving && nowNanos - renewalTimeNanos >= 0) {
+      renewSession();
     }
   }
 
@@ -161,6 +166,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private void sendHeartbeat() {
     partitionCount = router.getRoutes().size();
     heartbeatTimeNanos = loop.getNanoTime() + HEARTBEAT_INTERVAL_NANOS;
+    scheduleRenewal();
     List<PartitionReader> listedReaders = List.copyOf(readers.values());
     joinCall =
         new PartitionCall<>(
@@ -170,6 +176,22 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
             response -> handleMembers(response, listedReaders),
             this::onFailure);
     joinCall.start(PartitionCall.NO_TIMEOUT);
+  }
+
+  /** Keeps the session alive while a heartbeat's answer is queued behind fetched emits. */
+  private void renewSession() {
+    scheduleRenewal();
+    Request.JoinSubscription request = createJoinRequest(delivery.settings().sessionTimeout());
+    Route route = router.getRoute(request.partition());
+    if (route.isConnected()) {
+      route.send(request, response -> {});
+    }
+  }
+
+  private void scheduleRenewal() {
+    renewalTimeNanos =
+        loop.getNanoTime()
+            + delivery.settings().sessionTimeout().toNanos() / RENEWALS_PER_SESSION_TIMEOUT;
   }
 
   private void handleMembers(Response.Members response, List<PartitionReader> listedReaders) {
@@ -217,6 +239,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     if (termination.isDone()) {
       return;
     }
+    isLeaving = true;
     if (joinCall != null) {
       joinCall.cancel();
     }

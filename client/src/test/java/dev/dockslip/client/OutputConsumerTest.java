@@ -182,7 +182,9 @@ class OutputConsumerTest {
     cluster.advanceMillis(5000);
     assertThat(cluster.takeRequests(Request.ConditionalClaim.class)).isEmpty();
 
-    answerHeartbeat(/* complete= */ true, LATER_MEMBER);
+    var joins = cluster.takeRequests(Request.JoinSubscription.class);
+    assertThat(joins).as("the unanswered heartbeat, and four renewals of the session").hasSize(5);
+    joins.forEach(join -> answerHeartbeat(join, /* complete= */ true, LATER_MEMBER));
     answerHeartbeat(/* complete= */ true, LATER_MEMBER);
     assertThat(cluster.takeRequest(Request.ConditionalClaim.class).request().partition()).isZero();
   }
@@ -286,7 +288,11 @@ class OutputConsumerTest {
   }
 
   private void answerHeartbeat(boolean complete, String... otherMembers) {
-    var join = cluster.takeRequest(Request.JoinSubscription.class);
+    answerHeartbeat(cluster.takeRequest(Request.JoinSubscription.class), complete, otherMembers);
+  }
+
+  private void answerHeartbeat(
+      Exchange<Request.JoinSubscription> join, boolean complete, String... otherMembers) {
     List<String> members = new ArrayList<>(List.of(otherMembers));
     members.add(join.request().member());
     Collections.sort(members);

@@ -107,12 +107,14 @@ public final class DockslipServer implements AutoCloseable {
   private final ReadinessSampler readiness = new ReadinessSampler(eventLoop);
   private final ShortageSampler shortageSampler;
   private final NodeMetrics metrics;
+  private final CompletableFuture<Void> shutdownStart = new CompletableFuture<>();
 
   private volatile Supplier<@Nullable Application> applicationSupplier = () -> null;
   private @Nullable DeletedDataPurge purge;
   private volatile RunningInputs runningInputs = RunningInputs.DISABLED;
   private volatile boolean isClosing;
   private volatile boolean isWarm;
+  private volatile boolean isCertificateExpired;
 
   /** Whether the node can still commit, as it does during the handover of a shutdown. */
   private volatile boolean isNodeOpen;
@@ -176,7 +178,7 @@ public final class DockslipServer implements AutoCloseable {
 
   /** Returns whether every partition of this node has a leader and the node has caught up. */
   public boolean isReady() {
-    return !isClosing && isWarm && readiness.isReady();
+    return !isClosing && isWarm && !isCertificateExpired && readiness.isReady();
   }
 
   /**
@@ -186,6 +188,7 @@ public final class DockslipServer implements AutoCloseable {
   public synchronized void close() {
     runningInputs.recordCause(RunningInputs.Cause.UNRELATED);
     isClosing = true;
+    shutdownStart.complete(null);
     while (!closeActions.isEmpty()) {
       try {
         closeActions.pop().close();
@@ -260,7 +263,13 @@ public final class DockslipServer implements AutoCloseable {
                 addresses.client(),
                 security.authorizeClients(callOnEventLoop(node::getClientListener), eventLoop),
                 BufferBudget.ofHeapFraction(HEAP_BYTES_PER_CLIENT_BUFFER_BYTE)));
-    security.startReloading(startThreadPool("security", 1), eventLoop);
+    security.startReloading(
+        startThreadPool("security", 1),
+        eventLoop,
+        isExpired -> {
+          isCertificateExpired = isExpired;
+          node.getReplication().setCertificateExpired(isExpired);
+        });
     // The client may need this node's listener and votes to unregister.
     closeActions.push(httpApi::closeClient);
     closeActions.push(httpServer);
@@ -369,7 +378,12 @@ public final class DockslipServer implements AutoCloseable {
         scheduler,
         spans == null ? serviceTransport : spans.traceAttempts(serviceTransport),
         new JarStore(
-            configuration, application, serviceTransport, client, startThreadPool("jars", 1)),
+            configuration,
+            application,
+            serviceTransport,
+            client,
+            startThreadPool("jars", 1),
+            shutdownStart),
         shortageSampler::getShortages,
         shortageSampler::getMaxRowBytes,
         diskUsageSampler::getDiskUsage,

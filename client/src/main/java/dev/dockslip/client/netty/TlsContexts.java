@@ -34,11 +34,14 @@ public record TlsContexts(
 
   /** Returns the contexts of a client, which has no certificate of its own. */
   public static TlsContexts createForClient(Path caCertificateFile) {
+    return createForClient(readCertificates(caCertificateFile));
+  }
+
+  /** Returns the contexts of a client that trusts only {@code authorities}. */
+  public static TlsContexts createForClient(List<X509Certificate> authorities) {
     try {
       return new TlsContexts(
-          createConnectBuilder(readCertificates(caCertificateFile)).build(),
-          null,
-          certificate -> Connection.UNCERTIFIED);
+          createConnectBuilder(authorities).build(), null, certificate -> Connection.UNCERTIFIED);
     } catch (SSLException exception) {
       throw new IllegalStateException("cannot set up TLS: " + exception, exception);
     }

@@ -1,6 +1,7 @@
 package dev.dockslip.engine.deployment;
 
 import dev.dockslip.api.Application;
+import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.spi.ApplicationStore;
 import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.message.BundleMessage;
@@ -150,11 +151,14 @@ public final class Deployments {
   }
 
   static String describeFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+    Throwable cause = unwrapFailure(failure);
     return Objects.toString(cause.getMessage(), cause.toString());
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
   }
 
   /** A candidate that stops the node which loads it must not reach the others. */
@@ -238,11 +242,12 @@ public final class Deployments {
         result.whenComplete(
             (response, failure) ->
                 eventLoop.execute(
-                    () ->
-                        responder.accept(
-                            failure == null
-                                ? response
-                                : new Response.Failure(
-                                    ErrorCode.INVALID_REQUEST, describeFailure(failure)))));
+                    () -> responder.accept(failure == null ? response : createRefusal(failure))));
+  }
+
+  private static Response.Failure createRefusal(Throwable failure) {
+    return unwrapFailure(failure) instanceof RequestException refusal
+        ? refusal.toFailure()
+        : new Response.Failure(ErrorCode.INVALID_REQUEST, describeFailure(failure));
   }
 }

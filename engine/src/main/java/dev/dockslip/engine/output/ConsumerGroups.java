@@ -1,6 +1,5 @@
 package dev.dockslip.engine.output;
 
-import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.Limits;
 import dev.dockslip.protocol.Placement;
@@ -31,13 +30,24 @@ public final class ConsumerGroups {
 
   private record Heartbeat(long expiryNanos, BitSet heldPartitions) {}
 
-  private final LeaderContext context;
-  private final long startNanos;
   private final Map<Member, Heartbeat> heartbeats = new HashMap<>();
 
-  public ConsumerGroups(LeaderContext context) {
-    this.context = context;
-    startNanos = context.clock().getNanoTime();
+  /** How long the lists have been collected, up to the latest heartbeat. */
+  private long collectionNanos;
+
+  private long lastTimeNanos;
+
+  /**
+   * Starts or continues the lists. A split or a deployment restarts the leader within its term, and
+   * the instances get the time to rejoin that the interruption has taken from them.
+   */
+  public void resumeCollection(long nowNanos) {
+    lastTimeNanos = nowNanos;
+    heartbeats.replaceAll(
+        (_, heartbeat) ->
+            heartbeat.expiryNanos() - nowNanos >= MAX_REJOIN_NANOS
+                ? heartbeat
+                : new Heartbeat(nowNanos + MAX_REJOIN_NANOS, heartbeat.heldPartitions()));
   }
 
   /**
@@ -45,12 +55,14 @@ public final class ConsumerGroups {
    *
    * @param wasClaimed if false, no instance can have been reading under an earlier leader's list
    */
-  public Response.Members joinSubscription(Request.JoinSubscription request, boolean wasClaimed) {
+  public Response.Members joinSubscription(
+      Request.JoinSubscription request, boolean wasClaimed, long nowNanos) {
     RequestException.validate(
         () ->
             List.of(request.output(), request.subscription(), request.member())
                 .forEach(name -> Limits.checkKey("an output, subscription or member name", name)));
-    long nowNanos = context.clock().getNanoTime();
+    collectionNanos += nowNanos - lastTimeNanos;
+    lastTimeNanos = nowNanos;
     long timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.timeoutMillis(), 0, MAX_TIMEOUT_MILLIS));
     Member joining = new Member(request.output(), request.subscription(), request.member());
@@ -80,7 +92,7 @@ public final class ConsumerGroups {
     Collections.sort(names);
     return new Response.Members(
         names,
-        !wasClaimed || nowNanos - startNanos >= Math.min(timeoutNanos / 2, MAX_REJOIN_NANOS),
+        !wasClaimed || collectionNanos >= Math.min(timeoutNanos / 2, MAX_REJOIN_NANOS),
         contendedPartitions.stream().boxed().toList());
   }
 

@@ -14,6 +14,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.LeaderHost;
 import dev.dockslip.engine.processor.PartitionProcessor;
@@ -442,6 +443,11 @@ final class Leadership implements LeaderHost {
         && callDrain.allowsAttemptUntil(endNanos)
         && (splitDrain == null || splitDrain.allowsAttemptUntil(endNanos))
         && hasResultCapacity();
+  }
+
+  @Override
+  public ConsumerGroups getConsumerGroups() {
+    return engine.getConsumerGroups();
   }
 
   @Override

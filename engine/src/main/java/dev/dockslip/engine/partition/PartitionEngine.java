@@ -6,6 +6,7 @@ import dev.dockslip.engine.invocation.Execution;
 import dev.dockslip.engine.invocation.InvocationEnvironment;
 import dev.dockslip.engine.journal.DecodedEntry;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.processor.Caller;
 import dev.dockslip.engine.processor.PartitionProcessor;
 import dev.dockslip.engine.replication.Replica;
@@ -99,6 +100,8 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   /** The term in which Raft has elected this replica, or 0. */
   private long electedTerm;
+
+  private ConsumerGroups consumerGroups = new ConsumerGroups();
 
   /** A time before which every posted task has run. */
   private long handledNanos;
@@ -328,6 +331,7 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   void onElected(long term) {
     electedTerm = term;
+    consumerGroups = new ConsumerGroups();
     services.handlerWarmUp().onLeadership();
   }
 
@@ -559,6 +563,10 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
       runOnLoop(partition::scheduleSeal);
     }
     return true;
+  }
+
+  ConsumerGroups getConsumerGroups() {
+    return consumerGroups;
   }
 
   /** A leader runs nothing before it has applied an entry of its own term, and so all before it. */

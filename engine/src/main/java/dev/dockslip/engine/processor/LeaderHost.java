@@ -10,6 +10,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.engine.trace.InvocationTracer;
 import dev.dockslip.protocol.Placement;
@@ -159,6 +160,9 @@ public interface LeaderHost extends CallOwner {
 
   /** Returns the lack of disk space or memory that restricts the partition, or null. */
   @Nullable PartitionShortage getShortage();
+
+  /** Returns the member lists, which the leaders of one term share. */
+  ConsumerGroups getConsumerGroups();
 
   default Response.ArchiveStatus getArchiveStatus() {
     return Response.ArchiveStatus.DISABLED;

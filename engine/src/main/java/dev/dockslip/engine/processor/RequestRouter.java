@@ -75,7 +75,8 @@ final class RequestRouter {
     this.admission = admission;
     this.clients = clients;
     this.subscriptions = subscriptions;
-    this.consumerGroups = new ConsumerGroups(context);
+    this.consumerGroups = context.host().getConsumerGroups();
+    consumerGroups.resumeCollection(context.clock().getNanoTime());
     this.scans = new LogScanQueue(context);
     this.queries = queries;
     this.commands = commands;
@@ -118,7 +119,9 @@ final class RequestRouter {
             context
                 .host()
                 .respond(
-                    caller, consumerGroups.joinSubscription(join, subscriptions.wasClaimed(join)));
+                    caller,
+                    consumerGroups.joinSubscription(
+                        join, subscriptions.wasClaimed(join), context.clock().getNanoTime()));
         case Request.Claim claim ->
             context.respondAfterCommit(caller, subscriptions.claimSubscription(claim));
         case Request.ConditionalClaim claim ->

@@ -85,6 +85,7 @@ final class HostContext {
   boolean isStarted;
   boolean isHandingOver;
   boolean isDiskSpaceLow;
+  boolean isCertificateExpired;
 
   /** While set, the node receives no snapshot. */
   boolean isDiskReserveExhausted;

@@ -107,7 +107,10 @@ final class LeaderChoice {
   }
 
   private boolean cannotServe(ReplicaListener stateMachine) {
-    return host.isHandingOver || host.isDiskSpaceLow || isStalled(stateMachine);
+    return host.isHandingOver
+        || host.isDiskSpaceLow
+        || host.isCertificateExpired
+        || isStalled(stateMachine);
   }
 
   private boolean isStalled(ReplicaListener stateMachine) {
@@ -132,6 +135,7 @@ final class LeaderChoice {
     boolean acceptsSlowTarget =
         host.isHandingOver
             || host.isDiskSpaceLow
+            || host.isCertificateExpired
             || host.hasStalledRead()
             || (stateMachine.isStalled() && !isReplaying);
     List<Integer> targets =

@@ -219,6 +219,11 @@ public final class ReplicationHost {
     host.isDiskSpaceLow = isLow;
   }
 
+  /** Like {@link #setDiskSpaceLow}, because no client can open a connection to this node. */
+  public void setCertificateExpired(boolean isExpired) {
+    host.isCertificateExpired = isExpired;
+  }
+
   /** Tells the {@link SlowNodeDetector} whether most of this node's input waits. */
   public void setInputDelayed(boolean isDelayed) {
     host.slowNodeDetector.setInputDelayed(isDelayed);

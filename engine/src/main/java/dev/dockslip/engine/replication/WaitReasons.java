@@ -38,6 +38,9 @@ final class WaitReasons {
     if (host.isDiskSpaceLow) {
       reasons.add(Response.NodeStatus.LOW_DISK_REASON);
     }
+    if (host.isCertificateExpired) {
+      reasons.add("its certificate has expired; run 'dockslip renew-certificates'");
+    }
     reasons.addAll(listDiskStalls(host));
     if (host.slowNodeDetector.isImpaired()) {
       reasons.add(ReplicationHost.SLOW_NODE_REASON);

@@ -19,6 +19,7 @@ import dev.dockslip.engine.limit.MemoryUse;
 import dev.dockslip.engine.limit.PartitionShortage;
 import dev.dockslip.engine.message.OutboxReports;
 import dev.dockslip.engine.metrics.EngineMetrics;
+import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
 import dev.dockslip.protocol.Placement;
@@ -317,6 +318,11 @@ public final class LeaderFixture {
     @Override
     public long getRowBytesPerLeader() {
       return Long.MAX_VALUE;
+    }
+
+    @Override
+    public ConsumerGroups getConsumerGroups() {
+      return new ConsumerGroups();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.dockslip.server.deployment;
 
 import dev.dockslip.client.DeploymentAdmin;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.client.DockslipException;
 import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.BundleMessage;
@@ -122,8 +123,7 @@ public final class Deployer {
     Deployment staged = current.withCandidate(version);
     admin.setDeployment(staged).join();
     try {
-      int nodeId = distributeBundle(bundle, version, staged);
-      checkVersion(nodeId, version, options);
+      checkVersion(distributeBundle(bundle, version, staged), version, options);
     } catch (IOException | RuntimeException failure) {
       withdrawCandidate(staged);
       throw failure;
@@ -147,8 +147,8 @@ public final class Deployer {
     return versions.iterator().next();
   }
 
-  /** Returns a node that has loaded {@code version}, once all that answer have. */
-  private int distributeBundle(Path bundle, String version, Deployment deployment)
+  /** Returns the nodes that answer, once all of them have loaded {@code version}. */
+  private List<Integer> distributeBundle(Path bundle, String version, Deployment deployment)
       throws IOException {
     Map<Integer, ApplicationStatus> statuses =
         awaitNodes(
@@ -177,7 +177,7 @@ public final class Deployer {
     }
     progressListener.accept(
         "Nodes %s have loaded version %s".formatted(statuses.keySet(), version));
-    return statuses.keySet().iterator().next();
+    return List.copyOf(statuses.keySet());
   }
 
   /** The other nodes get a candidate only from a node that has loaded it. */
@@ -209,12 +209,11 @@ public final class Deployer {
     }
   }
 
-  private void checkVersion(int nodeId, String version, CheckOptions options) {
+  private void checkVersion(List<Integer> nodeIds, String version, CheckOptions options) {
     if (options.keyCount() == 0) {
       return;
     }
-    Response.VersionCheck check =
-        admin.checkVersion(nodeId, version, options.keyCount(), stepTimeout).join();
+    Response.VersionCheck check = runCheck(nodeIds, version, options.keyCount());
     check.examples().stream().flatMap(String::lines).forEach(progressListener);
     String summary =
         "of the replayed invocations, %d match, %d differ and %d fail"
@@ -229,6 +228,21 @@ public final class Deployer {
                   check.failureCount() > 0 ? "--sample 0" : "--accept-differences"));
     }
     progressListener.accept("Checked version " + version + ": " + summary);
+  }
+
+  /** Leaves a node only if it declines. One that stops answering may have died of the candidate. */
+  private Response.VersionCheck runCheck(List<Integer> nodeIds, String version, int keyCount) {
+    try {
+      return admin.checkVersion(nodeIds.getFirst(), version, keyCount, stepTimeout).join();
+    } catch (CompletionException failure) {
+      if (nodeIds.size() > 1
+          && failure.getCause() instanceof DockslipException refusal
+          && refusal.getReason() == DockslipException.Reason.OVERLOADED) {
+        progressListener.accept("Repeating on another node: " + refusal.getMessage());
+        return runCheck(nodeIds.subList(1, nodeIds.size()), version, keyCount);
+      }
+      throw failure;
+    }
   }
 
   private void withdrawCandidate(Deployment staged) {

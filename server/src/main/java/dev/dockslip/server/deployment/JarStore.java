@@ -2,8 +2,10 @@ package dev.dockslip.server.deployment;
 
 import dev.dockslip.api.Application;
 import dev.dockslip.client.DockslipClient;
+import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.spi.ApplicationStore;
 import dev.dockslip.protocol.message.BundleMessage;
+import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.server.calls.ThreadedServiceTransport;
 import dev.dockslip.server.config.ServerConfiguration;
@@ -34,6 +36,7 @@ public final class JarStore implements ApplicationStore {
   private final ThreadedServiceTransport transport;
   private final Supplier<CompletableFuture<DockslipClient>> client;
   private final Executor fileExecutor;
+  private final CompletableFuture<?> shutdownStart;
   private final BundleDirectory bundles;
   private final BundleDirectory configuredBundles;
 
@@ -46,7 +49,9 @@ public final class JarStore implements ApplicationStore {
       Application configured,
       ThreadedServiceTransport transport,
       Supplier<CompletableFuture<DockslipClient>> client,
-      Executor fileExecutor) {
+      Executor fileExecutor,
+      CompletableFuture<?> shutdownStart) {
+    this.shutdownStart = shutdownStart;
     this.configuration = configuration;
     this.configured = configured;
     this.transport = transport;
@@ -108,14 +113,22 @@ public final class JarStore implements ApplicationStore {
   @Override
   public CompletableFuture<Response.VersionCheck> compareVersions(
       Application current, Application candidate, int keyCount) {
-    return runTask(
-        APPLICATION_EXECUTOR,
-        () ->
-            new VersionComparison(
-                    new ClusterReplay(client.get().join(), candidate),
-                    current,
-                    configuration.nodeSettings().handlerTimeout())
-                .compareKeys(keyCount));
+    CompletableFuture<Response.VersionCheck> check =
+        runTask(
+            APPLICATION_EXECUTOR,
+            () ->
+                new VersionComparison(
+                        new ClusterReplay(client.get().join(), candidate),
+                        current,
+                        configuration.nodeSettings().handlerTimeout())
+                    .compareKeys(keyCount));
+    // The shutdown closes the client, and this refusal lets the caller turn to another node.
+    var _ =
+        shutdownStart.thenRun(
+            () ->
+                check.completeExceptionally(
+                    new RequestException(ErrorCode.OVERLOADED, "the node is shutting down")));
+    return check;
   }
 
   private Optional<CompletableFuture<Application>> startLoad(String version) throws IOException {

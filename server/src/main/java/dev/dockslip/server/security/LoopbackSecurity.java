@@ -7,6 +7,7 @@ import dev.dockslip.server.http.Authorizer;
 import dev.dockslip.server.http.LoopbackAuthorizer;
 import java.time.Instant;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** Trusts every program of this machine. */
 public final class LoopbackSecurity implements NodeSecurity {
@@ -36,7 +37,8 @@ public final class LoopbackSecurity implements NodeSecurity {
   }
 
   @Override
-  public void startReloading(Executor executor, NettyEventLoop eventLoop) {}
+  public void startReloading(
+      Executor executor, NettyEventLoop eventLoop, Consumer<Boolean> expiryListener) {}
 
   @Override
   public Instant getCertificateExpiryTime() {

@@ -17,6 +17,7 @@ import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,8 @@ record NodeCertificates(
     NodeIdentity identity,
     List<X509Certificate> authorities,
     List<X509Certificate> chain,
-    PrivateKey key) {
+    PrivateKey key,
+    Instant authorityExpiryTime) {
 
   /**
    * Reads the files of {@code settings}.
@@ -46,12 +48,18 @@ record NodeCertificates(
             file -> readValidChain(file, authorities, identity));
     PrivateKey key =
         useFile("security.key", settings.keyFile(), file -> readKey(file, chain.getFirst()));
-    return new NodeCertificates(identity, authorities, chain, key);
+    return new NodeCertificates(
+        identity, authorities, chain, key, findAuthorityExpiryTime(authorities, chain.getLast()));
   }
 
-  @SuppressWarnings("JavaUtilDate")
+  /** Includes the authority, whose validity OpenSSL checks and Java does not. */
   Instant getExpiryTime() {
-    return chain.getFirst().getNotAfter().toInstant();
+    return Collections.min(List.of(getChainExpiryTime(), authorityExpiryTime));
+  }
+
+  /** Returns the time from which no client or peer accepts this node. */
+  Instant getChainExpiryTime() {
+    return Collections.min(chain.stream().map(NodeCertificates::getNotAfter).toList());
   }
 
   /** Returns the contexts for each way of asking an accepted connection for a certificate. */
@@ -92,6 +100,30 @@ record NodeCertificates(
               .formatted(peer, identity.clusterId()));
     }
     return peer.nodeId();
+  }
+
+  /** During a rotation, the file also has other authorities, or an earlier copy of this one. */
+  private static Instant findAuthorityExpiryTime(
+      List<X509Certificate> authorities, X509Certificate issued) {
+    return Collections.max(
+        authorities.stream()
+            .filter(authority -> isSignedBy(issued, authority))
+            .map(NodeCertificates::getNotAfter)
+            .toList());
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
+  @SuppressWarnings("JavaUtilDate")
+  private static Instant getNotAfter(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
   }
 
   private static List<X509Certificate> readValidChain(

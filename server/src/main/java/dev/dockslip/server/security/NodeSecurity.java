@@ -9,6 +9,7 @@ import dev.dockslip.server.config.ServerConfiguration;
 import dev.dockslip.server.http.Authorizer;
 import java.time.Instant;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** How a node's three listeners are protected: by TLS and tokens, or by being on loopback. */
 public interface NodeSecurity {
@@ -51,10 +52,15 @@ public interface NodeSecurity {
 
   Authorizer createHttpAuthorizer();
 
-  /** Applies changed tokens and certificates until {@code executor}, which reads them, ends. */
-  void startReloading(Executor executor, NettyEventLoop eventLoop);
+  /**
+   * Applies changed tokens and certificates until {@code executor}, which reads them, ends.
+   *
+   * @param expiryListener learns on {@code eventLoop} whether the chain in use has expired
+   */
+  void startReloading(
+      Executor executor, NettyEventLoop eventLoop, Consumer<Boolean> expiryListener);
 
-  /** Returns when the certificate in use expires, or the epoch if there is none. */
+  /** Returns the first expiry among the chain in use and its authority, or else the epoch. */
   Instant getCertificateExpiryTime();
 
   /** Returns whether earlier tokens or certificates are in use, because the files are invalid. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,8 +83,9 @@ final class TlsSecurity implements NodeSecurity {
   }
 
   @Override
-  public void startReloading(Executor executor, NettyEventLoop eventLoop) {
-    eventLoop.execute(() -> schedulePoll(executor, eventLoop));
+  public void startReloading(
+      Executor executor, NettyEventLoop eventLoop, Consumer<Boolean> expiryListener) {
+    eventLoop.execute(() -> schedulePoll(executor, eventLoop, expiryListener));
   }
 
   @Override
@@ -97,7 +99,8 @@ final class TlsSecurity implements NodeSecurity {
   }
 
   /** Polls, because a watch misses network file systems and the replacement of a parent's link. */
-  private void schedulePoll(Executor executor, NettyEventLoop eventLoop) {
+  private void schedulePoll(
+      Executor executor, NettyEventLoop eventLoop, Consumer<Boolean> expiryListener) {
     eventLoop.schedule(
         POLL_INTERVAL.toNanos(),
         () ->
@@ -105,7 +108,13 @@ final class TlsSecurity implements NodeSecurity {
                 () -> {
                   settings.pollFiles();
                   certificates.pollFiles();
-                  eventLoop.execute(() -> schedulePoll(executor, eventLoop));
+                  boolean isExpired =
+                      certificates.getValue().getChainExpiryTime().isBefore(Instant.now());
+                  eventLoop.execute(
+                      () -> {
+                        expiryListener.accept(isExpired);
+                        schedulePoll(executor, eventLoop, expiryListener);
+                      });
                 }));
   }
 
@@ -119,7 +128,9 @@ final class TlsSecurity implements NodeSecurity {
     Instant expiryTime = newCertificates.getExpiryTime();
     if (expiryTime.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
       LOGGER.warn(
-          "The certificate {} expires at {}", settings.getValue().certificateFile(), expiryTime);
+          "The certificate {} or one of its issuers expires at {}",
+          settings.getValue().certificateFile(),
+          expiryTime);
     }
   }
 

@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,7 @@ class DeployCommandTest {
       cluster.awaitReady(TIMEOUT);
       assertReplies("", "{\"count\":5}");
       runCommand("deploy", "rollback").expectError("no previous version");
+      checkReplayContinuesOnAnotherNode();
 
       runCommand("deploy", second, "--accept-differences").expectSuccess();
       waitUntilStatusShows(secondVersion);
@@ -159,6 +161,36 @@ class DeployCommandTest {
   }
 
   /** On a slow machine, a command may count a node as unreachable, and not wait for it. */
+  /** The candidate differs, so that it is never activated. Its first replay waits for the exit. */
+  private void checkReplayContinuesOnAnotherNode() throws IOException {
+    Path marker = directory.resolve("replay-started");
+    String update =
+        """
+        switch (count) {
+          default -> {
+            try {
+              if (new java.io.File("%s").createNewFile()) {
+                Thread.sleep(Long.MAX_VALUE);
+              }
+            } catch (java.io.IOException | InterruptedException exception) {
+              throw new IllegalStateException(exception);
+            }
+            yield new Counter(-count);
+          }
+        }"""
+            .formatted(marker);
+    Path jar = buildJar("interrupted", "", "url", update);
+    CompletableFuture<CommandResult> deployment =
+        CompletableFuture.supplyAsync(() -> runCommand("deploy", jar), Thread.ofVirtual()::start);
+    waitUntil("node 1 replays", () -> Files.exists(marker) || deployment.isDone());
+
+    cluster.getNode(1).stop();
+
+    deployment.join().expectError("differs in its state", "--accept-differences");
+    cluster.getNode(1).start();
+    cluster.awaitReady(TIMEOUT);
+  }
+
   private void waitUntilStatusShows(String version) {
     waitUntil(
         "every node runs " + version,

@@ -59,6 +59,14 @@ class TlsSecurityTest {
   }
 
   @Test
+  void expiryTimeIsThatOfTheAuthorityIfThatIsEarlier() throws Exception {
+    SecuritySettings settings = writeFiles(Instant.now().plus(Duration.ofDays(20 * 365)));
+
+    assertThat(NodeCertificates.readFiles(settings, IDENTITY).getExpiryTime())
+        .isBefore(Instant.now().plus(Duration.ofDays(11 * 365)));
+  }
+
+  @Test
   void filesAreParsedAgainOnlyAfterAChange() throws Exception {
     CertificateReader reader = new CertificateReader(IDENTITY);
     SecuritySettings settings = writeFiles(Instant.now().plus(Duration.ofHours(1)));
@@ -112,8 +120,8 @@ class TlsSecurityTest {
   }
 
   @SuppressWarnings("JavaUtilDate")
-  private static CertifiedKey replaceExpiryTime(
-      CertifiedKey node, Instant expiryTime, CertifiedKey root) throws Exception {
+  static CertifiedKey replaceExpiryTime(CertifiedKey node, Instant expiryTime, CertifiedKey root)
+      throws Exception {
     X509Certificate original = node.certificate();
     var certificate =
         new JcaX509v3CertificateBuilder(

@@ -2,7 +2,6 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 /** A split of the partition that coordinates a subscription. */
 class SplitConsumerTest extends SplitScenario {
   @Test
-  @ExpectedFailure(bugs = "J30", message = "delay of the child's first emit")
   void consumerReadsTheChildSoonAfterTheCutover() {
     startCluster();
     processEvent(MOVED_KEY, "before");

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Output;
 import dev.dockslip.api.TerminalException;
+import dev.dockslip.client.ClientSettings;
+import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.EmitPage;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,13 +55,42 @@ final class SplitDeadLetterTest extends SplitScenario {
     assertThat(listKeysWithEmits()).isNotEmpty().isEqualTo(movedKeys);
   }
 
+  @Test
+  void pageThatArrivesAfterTheCutoverRepeatsNoLetter() {
+    startCluster();
+    createLetters();
+    DockslipClient reader =
+        connectClient(
+            new SimulatedClient(cluster, "reader"),
+            cluster.getClientAddresses(),
+            ClientSettings.DEFAULTS
+                .withRequestTimeout(Duration.ofMinutes(2))
+                .withSilenceTimeout(Duration.ofMinutes(1)));
+    awaitResult(reader.getAdmin().listDeadLetters(1));
+    String leaderHost = findLeader().getHost();
+    cluster.getNetwork().blockLink(leaderHost, "reader");
+    var listing = reader.getAdmin().listDeadLetters(2 * KEYS.size());
+
+    splitAt(MIDDLE_HASH);
+    waitUntil("the reader knows the child", () -> reader.getPlacement().partitions().size() == 2);
+    cluster.getNetwork().unblockLink(leaderHost, "reader");
+
+    assertThat(awaitResult(listing))
+        .map(Response.FailedInvocation::key)
+        .containsExactlyInAnyOrderElementsOf(KEYS);
+  }
+
   private void createLettersAndSplit() {
+    createLetters();
+    splitAt(MIDDLE_HASH);
+  }
+
+  private void createLetters() {
     eventHandler =
         (_, _) -> {
           throw new TerminalException("rejected");
         };
     KEYS.forEach(key -> processEvent(key, "event"));
-    splitAt(MIDDLE_HASH);
   }
 
   private void discardLetters(List<String> keys) {
