@@ -160,7 +160,6 @@ class DeployCommandTest {
         () -> runCommand("status").output().contains("Application: as configured on each node\n"));
   }
 
-  /** On a slow machine, a command may count a node as unreachable, and not wait for it. */
   /** The candidate differs, so that it is never activated. Its first replay waits for the exit. */
   private void checkReplayContinuesOnAnotherNode() throws IOException {
     Path marker = directory.resolve("replay-started");
@@ -191,6 +190,7 @@ class DeployCommandTest {
     cluster.awaitReady(TIMEOUT);
   }
 
+  /** On a slow machine, a command may count a node as unreachable, and not wait for it. */
   private void waitUntilStatusShows(String version) {
     waitUntil(
         "every node runs " + version,
