@@ -70,4 +70,5 @@ Objects expire by time, and the log by index. An object can therefore outlive th
 ## Wrong guesses
 
 - The records were first written only at format 5, outside the timeline's directory. A founded or restored cluster starts at format 4, so a test found its first calls unrecorded. Below the timeline, the previous release ignores them, and they need no gate.
-- That in turn needs the timeline's own object first, or a restore takes the timeline for damaged. The first write of a timeline reads it.
+- A restore read only the records of its own and later timelines. The simulator's new checker failed in 2 of about 75 restore runs: a recovered timeline starts with an old checkpoint, and if it is restored before it has caught up, it also lacks calls that its predecessor recorded.
+- Writing below the timeline needs the timeline's own object first, or a restore takes the timeline for damaged. The first write of a timeline reads it.

@@ -122,8 +122,9 @@ public final class LostCalls {
   }
 
   private void visitCalls(CallVisitor visitor) throws IOException {
+    // A recovered timeline that has not caught up lacks calls of its predecessor too.
     List<CallRecordStore.Item> items =
-        source.getCallRecords().listItems(plan.source().id(), getMinEndTime(plan));
+        source.getCallRecords().listItems(/* minTimelineId= */ 0, getMinEndTime(plan));
     ReadAhead<List<CallRecord>> objects =
         new ReadAhead<>(
             items.size(),

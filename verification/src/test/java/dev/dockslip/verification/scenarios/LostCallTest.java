@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.upload.UploadSettings;
@@ -154,6 +155,26 @@ class LostCallTest extends ArchiveScenario {
 
     restoreCluster(target, 3);
 
+    assertThat(listPausedKeys()).containsExactly("key");
+  }
+
+  @Test
+  void callsOfThePredecessorAreLostIfARecoveredTimelineHasNotCaughtUp() throws IOException {
+    startArchivedCluster();
+    processEvent("key", "hold");
+    runFor(UPLOAD_DURATION);
+    emptyDisks(findFollowers());
+    recoverCluster();
+    destroyCluster(3);
+    long timelineId = getArchive().findLastTimelineId();
+    ArchiveStream stream = getArchive().findLastStream(timelineId, 0);
+    stream.listAllSegments().stream()
+        .filter(range -> range.lastIndex() > 0)
+        .forEach(range -> store.getObjects().remove(stream.getSegmentName(range)));
+
+    restoreCluster(new RestoreTarget(null, timelineId, null), 3);
+
+    assertThat(readCount("key")).isZero();
     assertThat(listPausedKeys()).containsExactly("key");
   }
 
