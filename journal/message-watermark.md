@@ -14,7 +14,7 @@ The rejected options were rejected by reasoning. None was built.
 | --- | --- | --- |
 | A message's submit time | Its commit, as its leader sees it. The batch carries it in the unused `submitNanos` | Its arrival: a late message then fires the very timer that waited for it. The invocation's time: a call pins that minutes before the message exists |
 | Where those times are kept | In the leader's memory, up to 256 ranges per outbox. An inherited message has no time, and counts as old as the receiver's watermark | In the outbox's rows: a new format, for times that matter for 1 s |
-| Push or pull | Each node sends all others one frame, every 50 ms or 3 ms per node, up to 0.4 s | Queries, as for clients. With millions of timers some are always due, so they would double the frames |
+| Push or pull | Each node sends all others one frame when its times have advanced, at most every 20 ms or 3 ms per node, up to 0.4 s | Queries, as for clients. With millions of timers some are always due, so they would double the frames |
 | What a report holds | A time for each partition that the node leads, and for each target with undelivered messages the oldest of them | One time per node: a blocked target would make every partition's firings incomplete, and a receiver could not tell which partitions nobody reports |
 | How a stale leader is kept out | Its time is that of its last heartbeat that a majority has confirmed | The current time under the lease. A successor may commit while the lease of a leader that it takes for dead still runs. The choice costs up to 50 ms |
 | Who reads the outboxes | The event loop, from a map that the worker updates | A round of each partition per report |
@@ -41,7 +41,16 @@ That is the error that the watermark already had for clients.
 
 ## Costs
 
-COSTS
+Three nodes with three partitions ran on five cores of a busy machine, with C1 only. Each phase had 150 timers and then 15 s without input. Each version ran once, and no firing was incomplete.
+`fleet` and larger clusters were not measured.
+
+| reports | median lateness | maximum | idle CPU time per node |
+| --- | --- | --- | --- |
+| None, before the first message (both runs) | 7 ms | 47 and 15 ms | 50 and 49 ms/s |
+| Every 50 ms | 77 ms | 116 ms | 54 ms/s |
+| **When the times have advanced, at most every 20 ms** | 52 ms | 101 ms | 57 ms/s |
+
+A fixed interval added its phase to the age of the last heartbeat. By calculation, a node of a cluster of 60 sends and receives about 330 reports per second.
 
 Under an overload that delays a partition's messages by over 0.9 s, all its firings are incomplete, and its idle keys stay. A key whose timer is fired by a later input waits for the reports too.
 

@@ -12,7 +12,10 @@ A seed repeats only at its commit. Each was run there with prints of the timers'
 | A message for the key had arrived before the due time, and waited in the queue for seconds | 27011779 of `3d97b67a`; 5083 of `19d89fae` | A message holds a timer for [under 1 s](../message-watermark.md), and then leaves the firing incomplete | `MessageWatermarkTest.messageAtTheEndOfASlowBatchHoldsItsTimerForLessThanASecond` |
 | A split's copy throttled timers like input, to about four per second | 7701905 of `103c1311` | Obligations pass the throttle, unless they have kept all input waiting for 10 s. The split then still ends | `LateTimerTest.timersDoNotWaitForTheCopyOfASplit` |
 
-That throttle, with the simulator's entries of 256 bytes, is also what made the partition slow in all but two of these seeds. J20's seeds of `047b6798` and `81b1ca86` were not traced.
+A fifth cause showed after those fixes, in seed 6430113 of `d5ebe72a`. A key with a due timer and a later input was in a backoff for its messages, and then joined the backlog instead of the urgent keys.
+The same happened after every other backoff, including the wait for the clients' answers. `RunnableKeys` now remembers the urgency (`RunnableKeysTest.keyWithADueTimerIsUrgentAfterItsBackoff`).
+
+The split's throttle, with the simulator's entries of 256 bytes, is also what made the partition slow in all but two of these seeds. J20's seeds of `047b6798` and `81b1ca86` were not traced.
 
 **The commit rounds** cause none of them. In both seeds of `3d97b67a`, the timer was checked about once per second and deferred each time.
 

@@ -136,6 +136,7 @@ public final class InvocationStarter {
           awaitsReports ? OptionalLong.empty() : keys.pollWatermark(row, dueTime);
       if (watermark.isEmpty()) {
         runQueue.startBackoff(keyId, clock.getNanoTime());
+        runQueue.add(keyId, /* hasDueTimer= */ true);
         return null;
       }
       return startFirstTimer(row, watermark.getAsLong());

@@ -25,8 +25,13 @@ public final class OutboxReports {
   /** The format from which nodes send reports, and messages have their commit times. */
   public static final int FORMAT_VERSION = 5;
 
-  /** That of Raft's heartbeats, with which a leader's reported time advances. */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A report without news is repeated, because the last one may have been lost. */
+  private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A leader's time advances with each heartbeat. A smaller step is the jitter of its clock. */
+  private static final long MIN_PROGRESS_MILLIS = 5;
 
   /** Leaves most of a timer's longest wait for the delivery. */
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -41,6 +46,7 @@ public final class OutboxReports {
   private volatile boolean isActive;
   private volatile DeliveryTimes deliveryTimes = DeliveryTimes.UNKNOWN;
   private @Nullable Long lastReportNanos;
+  private Response.OutboxReport lastReport = new Response.OutboxReport(List.of(), List.of());
   private boolean hasNewReport;
 
   public OutboxReports(int nodeId, BiConsumer<Integer, byte[]> peerSender) {
@@ -110,8 +116,14 @@ public final class OutboxReports {
     if (lastReportNanos != null && nowNanos - lastReportNanos < intervalNanos) {
       return;
     }
-    lastReportNanos = nowNanos;
     Response.OutboxReport report = createReport();
+    if (lastReportNanos != null
+        && nowNanos - lastReportNanos < REPEAT_INTERVAL_NANOS
+        && !hasNews(report)) {
+      return;
+    }
+    lastReportNanos = nowNanos;
+    lastReport = report;
     handleReport(report);
     byte[] frame = FrameCodec.encode(new Frame(Frame.NOTIFICATION_ID, report));
     for (Placement.Member member : members) {
@@ -119,6 +131,15 @@ public final class OutboxReports {
         peerSender.accept(member.id(), frame);
       }
     }
+  }
+
+  private boolean hasNews(Response.OutboxReport report) {
+    return findEarliestTime(report) - findEarliestTime(lastReport) >= MIN_PROGRESS_MILLIS
+        || !report.targets().equals(lastReport.targets());
+  }
+
+  private static long findEarliestTime(Response.OutboxReport report) {
+    return report.senders().stream().mapToLong(Response.OutboxReport.Sender::time).min().orElse(0);
   }
 
   private Response.OutboxReport createReport() {

@@ -65,6 +65,9 @@ public final class RunnableKeys {
   /** The keys that have not run since their backoff has ended in this term. */
   private final Set<KeyId> keysAfterBackoff = new HashSet<>();
 
+  /** The keys that are urgent once their backoff ends. */
+  private final Set<KeyId> heldUrgentKeys = new HashSet<>();
+
   private int reservedRunCount;
   private int owedRunCount;
 
@@ -86,6 +89,9 @@ public final class RunnableKeys {
   }
 
   public void add(KeyId keyId, boolean hasDueTimer) {
+    if (hasDueTimer && backoffs.containsKey(keyId)) {
+      heldUrgentKeys.add(keyId);
+    }
     if (hasDueTimer && !isHeld(keyId) && hasCapacity(urgentKeys)) {
       keys.remove(keyId);
       expeditedKeys.remove(keyId);
@@ -245,7 +251,7 @@ public final class RunnableKeys {
   /** Ends the effect of {@link #holdKey}, and expedites the key. */
   public void releaseKey(KeyId keyId) {
     if (backoffs.remove(keyId, createEndlessBackoff(keyId))) {
-      add(keyId);
+      add(keyId, heldUrgentKeys.remove(keyId));
       expediteKey(keyId);
     }
   }
@@ -257,6 +263,9 @@ public final class RunnableKeys {
   private void addBackoff(Backoff backoff) {
     backoffs.put(backoff.keyId(), backoff);
     backoffsByEnd.add(backoff);
+    if (urgentKeys.contains(backoff.keyId())) {
+      heldUrgentKeys.add(backoff.keyId());
+    }
     dequeueKey(backoff.keyId());
   }
 
@@ -271,6 +280,7 @@ public final class RunnableKeys {
 
   public void cancelBackoff(KeyId keyId) {
     backoffs.remove(keyId);
+    heldUrgentKeys.remove(keyId);
     keysAfterBackoff.remove(keyId);
   }
 
@@ -294,7 +304,7 @@ public final class RunnableKeys {
         if (backoff.followsFailure()) {
           markBackoffEnded(backoff.keyId());
         }
-        add(backoff.keyId());
+        add(backoff.keyId(), heldUrgentKeys.remove(backoff.keyId()));
       }
     }
   }

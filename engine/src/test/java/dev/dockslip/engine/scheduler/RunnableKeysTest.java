@@ -8,6 +8,8 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.LeaderFixture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunnableKeysTest {
   @Test
@@ -25,6 +27,21 @@ class RunnableKeysTest {
     assertThat(queue.takeEndedBackoff(throttledKeyId))
         .as("the throttled key is retained")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keyWithADueTimerIsUrgentAfterItsBackoff(boolean isDueFirst) {
+    RunnableKeys queue = new RunnableKeys(new LeaderFixture().createContext());
+    KeyId keyId = new KeyId("item", "throttled");
+    queue.add(keyId, /* hasDueTimer= */ isDueFirst);
+    queue.startBackoff(keyId, /* endNanos= */ 1);
+    queue.add(keyId, /* hasDueTimer= */ !isDueFirst);
+    assertThat(queue.hasUrgentKeys()).isFalse();
+
+    queue.endBackoffs(/* nowNanos= */ 1);
+
+    assertThat(queue.hasUrgentKeys()).isTrue();
   }
 
   @Test
