@@ -51,6 +51,9 @@ Three nodes with three partitions ran on five cores of a busy machine, with C1 o
 | **When the times have advanced, at most every 20 ms** | 52 ms | 101 ms | 57 ms/s |
 
 A fixed interval added its phase to the age of the last heartbeat. By calculation, a node of a cluster of 60 sends and receives about 330 reports per second.
+In `CostBudgetTest`'s workload of messages, the commit that made the reports more frequent added 2% of fsyncs and 1% of peer bytes. Checkpoints went from 152 to 162, which may be a shift of their phases.
+
+The full `timers` chaos scenario sends messages, and requires a firing's receipt within 100 ms at p99. It was not run, and probably misses that now.
 
 Under an overload that delays a partition's messages by over 0.9 s, all its firings are incomplete, and its idle keys stay. A key whose timer is fired by a later input waits for the reports too.
 

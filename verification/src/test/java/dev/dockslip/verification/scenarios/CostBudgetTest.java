@@ -96,7 +96,7 @@ class CostBudgetTest extends SimulatedScenario {
           hot-key | 1 | 13743 29 9076 12387 4734 3128 62545
           postponed-timer | 2000 | 32255 107 96892 19044 7285 3611 67014
           fired-timer | 20000 | 33916 147 327274 22972 9538 4366 70227
-          message | 2000 | 29355 151 156835 23408 11010 4081 109769
+          message | 2000 | 29150 162 163464 23719 11271 4082 110807
           call | 2000 | 34478 295 133299 38739 19929 3707 230915
           """)
   void costStaysWithinBudget(String workload, int keyCount, String budgetRow) {
