@@ -69,6 +69,7 @@ class WallClockTest {
               "server.security.CertificateAuthority.createBuilder",
               "a validity with a tolerance, which TLS requires"),
           entry("server.security.TlsSecurity.applyCertificates", "only logs a warning"),
+          entry("server.security.TlsSecurity.schedulePoll", "only affects the choice of leaders"),
           entry("server.tracing.SpanExport.exportInvocation", LABEL),
           entry("storage.state.StoreRepair.createCorruptPath", LABEL));
 
