@@ -428,10 +428,17 @@ final class SlowNodeDetector {
     return !peers.isEmpty() && 2 * peers.stream().filter(condition).count() >= peers.size();
   }
 
-  /** Requires a majority, so that two nodes near their limit do not both shed to the third. */
+  /** A single peer needs a margin, since the other may be about to shed to it as well. */
   private boolean havePeersIdleCpus(List<SpeedReport> peers) {
-    return 2 * peers.stream().filter(this::hasIdleCpus).count()
-        > peers.stream().filter(report -> !report.isStarved()).count();
+    List<SpeedReport> idlePeers = peers.stream().filter(this::hasIdleCpus).toList();
+    return 2 * idlePeers.size() > peers.stream().filter(report -> !report.isStarved()).count()
+        || (lacksCpuTime()
+            && idlePeers.stream()
+                .anyMatch(report -> report.idlePercent() >= 2 * MIN_IDLE_PERCENT_DIFFERENCE));
+  }
+
+  private boolean lacksCpuTime() {
+    return isStarved() || idlePercent < MIN_IDLE_PERCENT_DIFFERENCE / 2;
   }
 
   private boolean hasIdleCpus(SpeedReport report) {
@@ -442,7 +449,7 @@ final class SlowNodeDetector {
 
   /** A peer's commits wait for a starved follower if its other one is starved too, or down. */
   private boolean canTakePartitions(SpeedReport report) {
-    return isStarved() ? canCarryLoad(report) : report.hasCapacity();
+    return lacksCpuTime() ? canCarryLoad(report) : report.hasCapacity();
   }
 
   /** Input that waits beside idle CPUs may be waiting for this node. */

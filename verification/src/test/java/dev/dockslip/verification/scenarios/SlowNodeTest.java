@@ -313,6 +313,20 @@ class SlowNodeTest extends LoadScenario {
     assertLeadersStay();
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, 4", "60, 10"})
+  void twoNodesAtTheirCpuLimitShedToAThirdWithMuchIdleTime(int idlePercent, int expectedCount) {
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode third = findLeader();
+    third.repeatCpuSample(new CpuSample(idlePercent, 0));
+
+    findFollowers().forEach(node -> node.setWorkerCosts(createCosts(/* capacityPerSecond= */ 5)));
+    runFor(MAX_HANDOVER_DURATION.multipliedBy(2));
+
+    assertThat(countLedPartitions(third)).isEqualTo(expectedCount);
+  }
+
   @Test
   void holdOfASaturatedNodeEndsWhenItsPeersAreStarved() {
     partitionCount = 12;
