@@ -348,6 +348,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return snapshots.countActiveSenders();
   }
 
+  boolean isCopyingSnapshot() {
+    return snapshots.countActiveSenders() > 0 || snapshots.isReceiving();
+  }
+
   boolean canInstallSnapshot(SnapshotOffer offer) {
     return raft.canInstallSnapshot(offer.term(), toEntryId(offer.checkpoint()));
   }

@@ -253,8 +253,11 @@ final class SlowNodeDetector {
                 Math.max(
                     link.getNarrowDelayNanos(provenBytesPerSecond, nowNanos),
                     TimeUnit.MILLISECONDS.toNanos(link.report.narrowLinkDelayMillis())));
+    // A copy takes the CPU time of all its nodes in turn, so each only sheds what it must.
+    boolean isCopying =
+        !isSlow() && host.replicas.values().stream().anyMatch(PartitionReplica::isCopyingSnapshot);
     long delayNanos =
-        Math.max(Math.max(cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
+        Math.max(Math.max(isCopying ? 0 : cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
     hasNarrowLinks = linkNanos >= MIN_DELAY_NANOS;
     boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
     // The longer that a starved node's commits take, the fewer ticks follow one.

@@ -72,6 +72,10 @@ final class SnapshotReceiver implements PeerConnections.Handler {
     grantCredit(WINDOW_CHUNKS);
   }
 
+  boolean isOpen() {
+    return !isClosed;
+  }
+
   boolean isInstalling() {
     return isInstalling;
   }

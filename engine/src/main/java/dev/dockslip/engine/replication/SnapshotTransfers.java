@@ -87,6 +87,10 @@ final class SnapshotTransfers {
     return receiver;
   }
 
+  boolean isReceiving() {
+    return receiver != null && receiver.isOpen();
+  }
+
   boolean isInstalling() {
     return receiver != null && receiver.isInstalling();
   }
