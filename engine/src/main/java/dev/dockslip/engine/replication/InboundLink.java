@@ -35,6 +35,8 @@ final class InboundLink implements PeerConnections.Handler {
   /** Delays that are at most this far apart count as one. */
   private static final long MAX_DELAY_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long MIN_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final HostContext host;
   private final int peerId;
   private final HostListener listener;
@@ -52,6 +54,7 @@ final class InboundLink implements PeerConnections.Handler {
   private long pingCount;
   private long ticksSincePing;
   private long silentTicks;
+  private int queuedTicks;
   private long reportedRoundTripNanos;
   private boolean hasReceivedSinceTick;
   private long delayStartNanos;
@@ -91,6 +94,9 @@ final class InboundLink implements PeerConnections.Handler {
     if (++ticksSincePing >= OVERDUE_PING_TICKS && hasReceivedSinceTick && lastPing != null) {
       sendPong(lastPing);
       reportDelay();
+    }
+    if (hasReceivedSinceTick && lastPing != null) {
+      probeOtherLinksIfQueued();
     }
     silentTicks = hasReceivedSinceTick ? 0 : silentTicks + 1;
     hasReceivedSinceTick = false;
@@ -214,6 +220,22 @@ final class InboundLink implements PeerConnections.Handler {
             ping.timestamp(),
             host.environment.wallClockNanos().getAsLong(),
             host.slowNodeDetector.createReport(peerId)));
+  }
+
+  /** The peer gives up its partitions only if it learns that another link carries more. */
+  private void probeOtherLinksIfQueued() {
+    long now = host.loop.getNanoTime();
+    boolean isQueued = host.getPeerDelay(peerId).getQueueingNanos(now) > MIN_PROBE_DELAY_NANOS;
+    queuedTicks = isQueued ? queuedTicks + 1 : 0;
+    if (queuedTicks < OVERDUE_PING_TICKS || !host.isReplicationPeer(peerId)) {
+      return;
+    }
+    for (int otherId : host.getReplicationPeerIds()) {
+      LinkMeter meter = host.findLinkMeter(otherId);
+      if (otherId != peerId && meter != null) {
+        meter.probe.startIfDue(now);
+      }
+    }
   }
 
   private void reportDelay() {

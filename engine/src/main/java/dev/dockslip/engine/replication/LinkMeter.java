@@ -22,6 +22,7 @@ final class LinkMeter {
 
   final long startNanos;
   final DelayWindow delays;
+  final LinkProbe probe;
 
   /** The peer's latest report. */
   SpeedReport report = SpeedReport.IDLE;
@@ -43,6 +44,7 @@ final class LinkMeter {
     reportNanos = nowNanos;
     lastBacklogPongNanos = nowNanos - InboundProgress.MAX_BACKLOG_SILENCE_NANOS;
     delays = new DelayWindow(nowNanos);
+    probe = new LinkProbe(nowNanos);
     lastUndelayed = new Position(nowNanos, 0);
     rateIntervalStart = lastUndelayed;
   }
@@ -64,6 +66,7 @@ final class LinkMeter {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     long delayNanos = roundTripNanos - minRoundTripNanos;
     delays.addSample(delayNanos, nowNanos);
+    probe.addPong(pong.timestamp(), delayNanos, nowNanos);
     if (delayNanos >= SlowNodeDetector.MIN_DELAY_NANOS) {
       lastBacklogPongNanos = nowNanos;
     }

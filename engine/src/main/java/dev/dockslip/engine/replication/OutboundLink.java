@@ -377,6 +377,10 @@ final class OutboundLink implements PeerConnections.Handler {
     }
     long nowNanos = host.loop.getNanoTime();
     if (meter != null) {
+      int paddingBytes = meter.probe.takeBurstBytes(nowNanos);
+      if (paddingBytes > 0) {
+        sendWithNextFrame(PeerMessage.Relayed.createPadding(paddingBytes));
+      }
       meter.addPing(nowNanos, frame.getSize());
     }
     send(new Ping(nowNanos, host.placement.version()));

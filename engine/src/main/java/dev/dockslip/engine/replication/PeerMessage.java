@@ -94,7 +94,12 @@ sealed interface PeerMessage {
   record Application(byte[] payload) implements PeerMessage {}
 
   /** An {@link Application} message that a third node forwards, because the direct link is down. */
-  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {}
+  record Relayed(int senderId, int receiverId, byte[] payload) implements PeerMessage {
+    /** Returns a message between no nodes, which the receiver discards. */
+    static Relayed createPadding(int byteCount) {
+      return new Relayed(/* senderId= */ 0, /* receiverId= */ 0, new byte[byteCount]);
+    }
+  }
 
   /** Precedes a ping if the sender's pings take long, so that the receiver extends its leases. */
   record RoundTrip(long nanos) implements PeerMessage {}

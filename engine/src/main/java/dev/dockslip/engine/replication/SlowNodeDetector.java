@@ -1,5 +1,6 @@
 package dev.dockslip.engine.replication;
 
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Timeouts;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ final class SlowNodeDetector {
   /** The followers' syncs commit too, so a disk matters only if its reads are likely to be slow. */
   private static final long MIN_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A copy delays all its nodes in turn. Below this, each only sheds what it cannot carry. */
+  private static final long MIN_DELAY_DURING_COPY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MIN_DELAY_RATIO = 3;
 
   /** A peer that has only just connected may have no samples yet. */
@@ -42,6 +46,9 @@ final class SlowNodeDetector {
 
   /** Ten seconds, in which the peers can work off the backlog that they have taken over. */
   private static final int MAX_OVERLOADED_TICKS = 200;
+
+  /** The same for a node that may have recovered, and whose idle time the peers then lack. */
+  private static final int MAX_OVERLOADED_TICKS_WITHOUT_CAUSE = 30;
 
   /** How many of the latest 32 ticks have delayed input on a saturated node. */
   private static final int MIN_SATURATED_TICKS = 24;
@@ -253,11 +260,8 @@ final class SlowNodeDetector {
                 Math.max(
                     link.getNarrowDelayNanos(provenBytesPerSecond, nowNanos),
                     TimeUnit.MILLISECONDS.toNanos(link.report.narrowLinkDelayMillis())));
-    // A copy takes the CPU time of all its nodes in turn, so each only sheds what it must.
-    boolean isCopying =
-        !isSlow() && host.replicas.values().stream().anyMatch(PartitionReplica::isCopyingSnapshot);
     long delayNanos =
-        Math.max(Math.max(isCopying ? 0 : cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
+        Math.max(Math.max(cpuNanos, diskNanos < MIN_SYNC_NANOS ? 0 : diskNanos), linkNanos);
     hasNarrowLinks = linkNanos >= MIN_DELAY_NANOS;
     boolean isDelayed = delayNanos >= MIN_DELAY_NANOS;
     // The longer that a starved node's commits take, the fewer ticks follow one.
@@ -273,7 +277,7 @@ final class SlowNodeDetector {
           stolenPercent >= MIN_STOLEN_PERCENT && haveHalf(peers, report -> !report.isStarved());
       // A restart of the hold would never end it on a machine with brief recurring delays.
       holdEndNanos += hasCause ? elapsedNanos : 0;
-      continueHold(links, peers, nowNanos);
+      continueHold(links, peers, hasCause, nowNanos);
     }
     updateReturn(peers, nowNanos);
     if (isSlow()) {
@@ -281,7 +285,8 @@ final class SlowNodeDetector {
     }
     if (isDelayed
         && (state == State.SATURATED || nowNanos - holdEndNanos >= 0)
-        && haveHalf(peers, report -> canCarryLoad(report) && isFaster(report, delayNanos))) {
+        && !(delayNanos < MIN_DELAY_DURING_COPY_NANOS && isCopyingSnapshot())
+        && canPeersTakeAll(peers, delayNanos)) {
       startHold(State.SLOW, nowNanos);
       LOGGER.warn(
           "Node {} is much slower than its peers, and leads nothing for at least {} s. Its event loop is {} ms late, its log takes {} ms to sync, and its links queue for {} ms",
@@ -306,8 +311,11 @@ final class SlowNodeDetector {
   }
 
   private boolean isLeading() {
-    return host.replicas.values().stream()
-        .anyMatch(replica -> replica.getLeaderId() == host.nodeId);
+    return host.replicas.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getKey() != Placement.CONTROL_GROUP_ID
+                    && entry.getValue().getLeaderId() == host.nodeId);
   }
 
   private int getUsableIdlePercent() {
@@ -365,7 +373,10 @@ final class SlowNodeDetector {
     ownBytesPerSecond = 0;
     provenBytesPerSecond = 0;
     for (LinkMeter link : links) {
-      ownBytesPerSecond = Math.max(ownBytesPerSecond, link.getUndelayedBytesPerSecond());
+      ownBytesPerSecond =
+          Math.max(
+              Math.max(ownBytesPerSecond, link.getUndelayedBytesPerSecond()),
+              link.probe.getProvenBytesPerSecond(nowNanos));
       provenBytesPerSecond =
           Math.max(
               Math.max(provenBytesPerSecond, ownBytesPerSecond),
@@ -387,10 +398,12 @@ final class SlowNodeDetector {
   }
 
   /** A slow leader is better than peers that are down, or that cannot carry its load. */
-  private void continueHold(List<LinkMeter> links, List<SpeedReport> peers, long nowNanos) {
+  private void continueHold(
+      List<LinkMeter> links, List<SpeedReport> peers, boolean hasCause, long nowNanos) {
     boolean hasCapacity = haveHalf(peers, SlowNodeDetector::canCarryLoad);
     overloadedTickCount = Math.max(0, overloadedTickCount + (hasCapacity ? -1 : 1));
-    if (overloadedTickCount > MAX_OVERLOADED_TICKS) {
+    if (overloadedTickCount
+        > (hasCause ? MAX_OVERLOADED_TICKS : MAX_OVERLOADED_TICKS_WITHOUT_CAUSE)) {
       endHold("its peers are overloaded", nowNanos + holdNanos);
     } else if (!isSlow()
         && !isStarved()
@@ -431,13 +444,28 @@ final class SlowNodeDetector {
     return !peers.isEmpty() && 2 * peers.stream().filter(condition).count() >= peers.size();
   }
 
+  private boolean isCopyingSnapshot() {
+    return host.replicas.values().stream().anyMatch(PartitionReplica::isCopyingSnapshot);
+  }
+
+  /** Without most peers, the rest get several times their load, and need the idle time for it. */
+  private boolean canPeersTakeAll(List<SpeedReport> peers, long delayNanos) {
+    List<SpeedReport> fasterPeers =
+        peers.stream().filter(report -> isFaster(report, delayNanos)).toList();
+    return isMajority(fasterPeers.stream().filter(SpeedReport::hasCapacity).count())
+        || (2 * fasterPeers.stream().filter(SlowNodeDetector::hasMuchIdleTime).count()
+            >= Math.max(1, peers.size()));
+  }
+
+  private static boolean hasMuchIdleTime(SpeedReport report) {
+    return report.idlePercent() >= 2 * MIN_IDLE_PERCENT_DIFFERENCE;
+  }
+
   /** A single peer needs a margin, since the other may be about to shed to it as well. */
   private boolean havePeersIdleCpus(List<SpeedReport> peers) {
     List<SpeedReport> idlePeers = peers.stream().filter(this::hasIdleCpus).toList();
-    return 2 * idlePeers.size() > peers.stream().filter(report -> !report.isStarved()).count()
-        || (lacksCpuTime()
-            && idlePeers.stream()
-                .anyMatch(report -> report.idlePercent() >= 2 * MIN_IDLE_PERCENT_DIFFERENCE));
+    return 2L * idlePeers.size() > peers.stream().filter(report -> !report.isStarved()).count()
+        || (lacksCpuTime() && idlePeers.stream().anyMatch(SlowNodeDetector::hasMuchIdleTime));
   }
 
   private boolean lacksCpuTime() {

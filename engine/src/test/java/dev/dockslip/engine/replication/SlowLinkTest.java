@@ -2,7 +2,6 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,7 +96,6 @@ final class SlowLinkTest extends ClusterScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "LEASE-F3", message = "another node leads")
   void leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers() {
     startCluster(3, 1);
     setBandwidth(getNode(1), 2_000);

@@ -3,7 +3,9 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.Submission;
+import dev.dockslip.engine.NodeSettings;
 import dev.dockslip.engine.replication.CpuSample;
+import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.verification.simulation.LeaseMonitor;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
@@ -282,8 +284,12 @@ class SlowNodeTest extends LoadScenario {
     setFault(fault, node, true);
     runFor(MAX_HANDOVER_DURATION);
 
-    assertThat(countLedPartitions(node)).isZero();
-    assertLeadersStay();
+    // The terms may change: a paused node's simulated connection can be silent for several periods.
+    for (int second = 0; second < 20; second++) {
+      assertThat(countLedPartitions(node)).isZero();
+      runFor(Duration.ofSeconds(1));
+    }
+    assertThat(node.isHeldAsSlow()).isTrue();
   }
 
   @Test
@@ -343,6 +349,48 @@ class SlowNodeTest extends LoadScenario {
     runFor(MAX_HANDOVER_DURATION);
 
     assertThat(countLedPartitions(node)).isEqualTo(partitionCount);
+  }
+
+  @Test
+  void holdWithoutACauseEndsSoonAfterThePeersAreSaturated() {
+    startLoad();
+    SimulatedNode node = findLeader();
+    List<SimulatedNode> peers = findFollowers();
+    setFault(Fault.SLOW_DISK, node, true);
+    waitUntil("the node has handed over", () -> countLedPartitions(node) == 0);
+    setFault(Fault.SLOW_DISK, node, false);
+
+    peers.forEach(peer -> peer.setWorkerCosts(createCosts(/* capacityPerSecond= */ 25)));
+    runFor(MAX_HANDOVER_DURATION);
+
+    assertThat(countLedPartitions(node)).isPositive();
+  }
+
+  @Test
+  void lateEventLoopDuringACopyDoesNotMoveAllPartitions() {
+    joiningNodeCount = 1;
+    nodeSettings =
+        new NodeSettings(
+            /* maxDirtyBytes= */ 64 << 10,
+            nodeSettings.maxQueuedInputBytes(),
+            nodeSettings.maxBufferBytes(),
+            nodeSettings.maxBacklogBytes(),
+            nodeSettings.timerGracePeriod(),
+            nodeSettings.handlerTimeout(),
+            nodeSettings.limits());
+    startLoad();
+    runFor(Duration.ofSeconds(4));
+    SimulatedNode node = findLeader();
+    cluster.getNodes().getLast().setStateStoreDelay(TimeUnit.SECONDS.toNanos(3));
+    int leavingId = cluster.findNewestPlacement().partitions().getFirst().replicas().getLast();
+    awaitResult(client.getClusterAdmin().setMemberState(leavingId, MemberState.DRAINING));
+    runFor(Duration.ofSeconds(5));
+
+    setFault(Fault.CPU_QUOTA, node, true);
+    runFor(Duration.ofSeconds(4));
+
+    assertThat(node.isHeldAsSlow()).isFalse();
+    waitUntil("the node is held as slow after the copy", node::isHeldAsSlow);
   }
 
   @Test
@@ -413,7 +461,7 @@ class SlowNodeTest extends LoadScenario {
 
   private Load startLoad() {
     startsConsumer = false;
-    eventHandler = (_, _) -> {};
+    eventHandler = (context, _) -> context.state(COUNT).set(1);
     startCluster();
     Load load =
         new Load(
