@@ -113,9 +113,9 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
             storage,
             host.environment.memoryBudgets().openAccount(MemoryUse.UNAPPLIED_ENTRIES),
             this::scheduleFlush);
-    this.snapshots = new SnapshotTransfers(host, this, journal, snapshotExecutor);
     this.archiver =
         new ReplicaArchiver(host, partition.id(), raft, journal, this, checkpoint.index());
+    this.snapshots = new SnapshotTransfers(host, this, journal, archiver, snapshotExecutor);
     this.listener = listenerFactory.apply(this);
   }
 

@@ -123,6 +123,21 @@ final class ReplicaArchiver implements UploadSource {
     return uploader == null || archivedIndex >= raft.getCommitIndex() || !uploader.isUploading();
   }
 
+  /**
+   * Uploads the entries up to {@code index} ahead of the interval. Returns false while that is in
+   * progress, and true once they are archived or if no upload can succeed now.
+   */
+  boolean pollUpload(long index) {
+    if (archive == null || archivedIndex >= index) {
+      return true;
+    }
+    if (uploader == null || !isUploaderCurrent()) {
+      return false;
+    }
+    uploader.tick(/* isUrgent= */ true);
+    return !uploader.isUploading();
+  }
+
   void tick(ReplicaListener listener) {
     if (archive == null) {
       return;

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A follower that a move adds first gets the retained entries up to the checkpoint, which are
  * the keys' journals. They are much larger than the rows, so they are sent at one chunk per tick,
  * unless the follower replaces a dead node.
+ *
+ * <p>The follower may lead next, and cannot upload the entries that the checkpoint replaces. The
+ * transfer therefore ends only when the archive has them, unless the archive is down or far behind.
  */
 final class SnapshotSender implements PeerConnections.Handler {
   /** The limit for all partitions of a node together. */
@@ -34,6 +37,9 @@ final class SnapshotSender implements PeerConnections.Handler {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int RETRY_DELAY_TICKS = 6;
 
+  /** Five seconds, so that the wait for the archive does not end the transfer as silent. */
+  private static final int UPLOAD_TIMEOUT_TICKS = SILENCE_TIMEOUT_TICKS / 2;
+
   /** Ten minutes. A follower whose installation hangs must not retain the log forever. */
   private static final int INSTALLATION_TIMEOUT_TICKS = 12_000;
 
@@ -42,10 +48,16 @@ final class SnapshotSender implements PeerConnections.Handler {
 
   private final HostContext host;
   private final RetainedJournal journal;
+  private final ReplicaArchiver archiver;
   private final int followerId;
   private final Executor executor;
   private @Nullable Connection connection;
   private boolean isTransferring = true;
+  private long snapshotIndex;
+
+  /** Whether all rows are sent, and the {@link SnapshotEnd} is not. */
+  private boolean isEndPending;
+
   private boolean isFullySent;
   private boolean isCaughtUp;
   private long retainedIndex;
@@ -72,12 +84,14 @@ final class SnapshotSender implements PeerConnections.Handler {
   SnapshotSender(
       HostContext host,
       RetainedJournal journal,
+      ReplicaArchiver archiver,
       Placement.Partition partition,
       long term,
       int followerId,
       PartitionStore store) {
     this.host = host;
     this.journal = journal;
+    this.archiver = archiver;
     this.followerId = followerId;
     this.isRebuilding =
         partition.leaving().stream()
@@ -130,6 +144,7 @@ final class SnapshotSender implements PeerConnections.Handler {
       close();
     }
     sendJournalChunk();
+    sendEndIfArchived();
   }
 
   void close() {
@@ -172,6 +187,7 @@ final class SnapshotSender implements PeerConnections.Handler {
 
   private void connect(SnapshotOffer offer, boolean includesJournal) {
     if (isTransferring) {
+      snapshotIndex = offer.checkpoint().index();
       // Each move would keep the entries of an erased key for another purge.
       lastJournalIndex =
           includesJournal && !host.logStore.isPurged() ? offer.checkpoint().index() : 0;
@@ -223,17 +239,27 @@ final class SnapshotSender implements PeerConnections.Handler {
       return;
     }
     byte[] chunk = reader.readChunk(CHUNK_BYTES);
-    boolean isLast = chunk == null;
-    byte[] frame =
-        PeerMessage.encodeFrame(chunk == null ? new SnapshotEnd() : new SnapshotChunk(chunk));
-    if (isLast) {
+    if (chunk == null) {
       closeReader();
+      host.loop.execute(
+          () -> {
+            isEndPending = true;
+            sendEndIfArchived();
+          });
+    } else {
+      byte[] frame = PeerMessage.encodeFrame(new SnapshotChunk(chunk));
+      host.loop.execute(() -> requireNonNull(connection).send(frame));
     }
-    host.loop.execute(
-        () -> {
-          isFullySent = isLast;
-          requireNonNull(connection).send(frame);
-        });
+  }
+
+  private void sendEndIfArchived() {
+    if (isEndPending
+        && isTransferring
+        && (archiver.pollUpload(snapshotIndex) || elapsedTicks > UPLOAD_TIMEOUT_TICKS)) {
+      isEndPending = false;
+      isFullySent = true;
+      requireNonNull(connection).send(PeerMessage.encodeFrame(new SnapshotEnd()));
+    }
   }
 
   private void closeReader() {

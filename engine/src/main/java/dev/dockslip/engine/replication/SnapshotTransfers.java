@@ -16,12 +16,18 @@ final class SnapshotTransfers {
   private final HostContext host;
   private final PartitionReplica replica;
   private final RetainedJournal journal;
+  private final ReplicaArchiver archiver;
   private final Executor storeExecutor;
   private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
   private @Nullable SnapshotReceiver receiver;
 
   SnapshotTransfers(
-      HostContext host, PartitionReplica replica, RetainedJournal journal, Executor storeExecutor) {
+      HostContext host,
+      PartitionReplica replica,
+      RetainedJournal journal,
+      ReplicaArchiver archiver,
+      Executor storeExecutor) {
+    this.archiver = archiver;
     this.journal = journal;
     this.host = host;
     this.replica = replica;
@@ -47,7 +53,8 @@ final class SnapshotTransfers {
     if (transferCount < SnapshotSender.MAX_CONCURRENT_TRANSFERS
         && (previous == null || previous.canRetry())) {
       senders.put(
-          followerId, new SnapshotSender(host, journal, partition, term, followerId, store));
+          followerId,
+          new SnapshotSender(host, journal, archiver, partition, term, followerId, store));
     }
   }
 

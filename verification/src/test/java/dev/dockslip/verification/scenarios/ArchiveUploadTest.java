@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.Application;
@@ -53,6 +54,33 @@ class ArchiveUploadTest extends ArchiveScenario {
       runFor(Duration.ofSeconds(1));
     }
     store.setFailureProbability(0);
+    assertWholeLogIsArchived();
+  }
+
+  @Test
+  void replicaThatLeadsRightAfterItsSnapshotLeavesNoGap() throws IOException {
+    UploadSettings uploads = requireNonNull(archive).settings();
+    archive =
+        new SimulatedArchive(
+            store,
+            new UploadSettings(
+                /* uploadInterval= */ Duration.ofSeconds(10),
+                uploads.maxBacklogBytes(),
+                uploads.objectBytes()));
+    startCluster();
+    SimulatedNode follower = findFollowers().getFirst();
+    follower.kill();
+    processLargeEvents("key", LARGE_EVENT_COUNT);
+    pollUntil("the log is archived", () -> readArchiveStatus().backlogBytes() == 0);
+    processLargeEvents("key", LARGE_EVENT_COUNT);
+
+    follower.start();
+    waitUntil(
+        "the follower has installed a snapshot",
+        () -> simulator.getCounters().containsKey("storage.snapshots_installed"));
+    transferLeadership(follower);
+
+    pollUntil("the log is archived", () -> readArchiveStatus().backlogBytes() == 0);
     assertWholeLogIsArchived();
   }
 
