@@ -20,7 +20,7 @@ import java.util.TreeSet;
  * behind their backlog, so the invocation's own time counts.
  */
 final class TimerDeadlineChecker {
-  private static final long MAX_LATENESS_US = 5_000_000;
+  static final long MAX_LATENESS_US = 5_000_000;
   private static final long PROGRESS_RESOLUTION_US = 100_000;
 
   private final HistoryIndex index;

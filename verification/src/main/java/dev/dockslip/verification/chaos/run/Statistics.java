@@ -3,6 +3,7 @@ package dev.dockslip.verification.chaos.run;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.chaos.application.Invocation.Trigger;
+import dev.dockslip.verification.chaos.checker.ResponsiveLateness;
 import dev.dockslip.verification.chaos.history.History;
 import dev.dockslip.verification.chaos.history.History.Acknowledgement;
 import dev.dockslip.verification.chaos.history.History.Delivery;
@@ -207,6 +208,11 @@ public final class Statistics {
   /** Counts the timers that fired. */
   public long countFirings() {
     return streamFirings().count();
+  }
+
+  /** See {@link ResponsiveLateness}. */
+  public long countLateTimers() {
+    return ResponsiveLateness.countLateTimers(index);
   }
 
   private Stream<Delivery> streamFirings() {

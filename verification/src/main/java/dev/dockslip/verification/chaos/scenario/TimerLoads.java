@@ -46,6 +46,10 @@ final class TimerLoads {
     long dueTimeUs = setTimers(firstKey, timerCount, Duration.ZERO, NO_TEXTS).startUs();
     RunClock.sleepUntil(dueTimeUs);
     context.sleepScaled(5);
+    // Only the live load can show that the cluster was responsive while a timer was late.
+    HistoryRecorder recorder = context.run().getRecorder();
+    var _ = RunClock.waitUntil(() -> !recorder.hasArmedTimer(firstKey), Workload.PROGRESS_TIMEOUT);
+    measurements.requireZero("late_timer_count", Statistics::countLateTimers);
     measurements.requireAtLeast(
         "burst_timer_count",
         timerCount,
