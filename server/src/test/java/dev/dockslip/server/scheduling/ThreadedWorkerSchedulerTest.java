@@ -185,13 +185,17 @@ class ThreadedWorkerSchedulerTest {
   }
 
   @Test
-  void abandonedRunIsNotInterruptedBeforeItsTimeout() throws InterruptedException {
+  void abandonedRunIsNotInterruptedBeforeItsTimeout() {
     FakePartition partition = startPartition(Duration.ofHours(1));
     FakeRun run = partition.submit("type", "abandoned", release::await);
     waitUntil("the run is detached", () -> run.wasDetached);
 
     run.isAbandoned = true;
-    Thread.sleep(300); // Many of the watchdog's ticks.
+    // The watchdog needs several ticks to detach each of these.
+    for (int index = 0; index < 10; index++) {
+      FakeRun other = partition.submit("other-type-" + index, "key", release::await);
+      waitUntil("the other run is detached", () -> other.wasDetached);
+    }
     release.countDown();
     awaitResult(run.completion);
 
@@ -206,7 +210,13 @@ class ThreadedWorkerSchedulerTest {
     waitUntil("the run is detached", () -> run.wasDetached);
 
     run.isAbandoned = true;
-    Thread.sleep(500); // Several samples of the run's clock.
+    // Each of these times out later than that run.
+    for (int index = 0; index < 2; index++) {
+      FakeRun other = partition.submit("other-type-" + index, "key", release::await);
+      waitUntil("the other run is detached", () -> other.wasDetached);
+      other.isAbandoned = true;
+      waitUntil("the other run is interrupted", () -> other.wasInterrupted);
+    }
     INITIALIZER_RELEASE.countDown();
     awaitResult(run.completion);
 
