@@ -19,6 +19,7 @@ import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
+import dev.dockslip.verification.simulation.lifecycle.LifecycleSimulation;
 import dev.dockslip.verification.simulation.recovery.RecoverySimulation;
 import dev.dockslip.verification.simulation.restore.RestoreSimulation;
 import dev.dockslip.verification.simulation.workload.SimulatedServices;
@@ -54,8 +55,8 @@ public final class Simulation {
   public static final String EXCLUSIVE_LEASE = "ExclusiveLease";
 
   /**
-   * A seed that is a multiple of this also runs a {@link RecoverySimulation}, and the next one a
-   * {@link RestoreSimulation}.
+   * A seed that is a multiple of this also runs a {@link RecoverySimulation}, the next one a {@link
+   * RestoreSimulation}, and the one after that a {@link LifecycleSimulation}.
    */
   private static final int RECOVERY_SEED_INTERVAL = 5;
 
@@ -123,6 +124,23 @@ public final class Simulation {
    * odd seeds split partitions.
    */
   public static RunResult runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    RunResult result = runWorkloads(seed, traceSink);
+    return seed % RECOVERY_SEED_INTERVAL == 2
+        ? result.merge(runLifecycles(seed, traceSink))
+        : result;
+  }
+
+  /** Runs only the {@link LifecycleSimulation} of {@code seed}, which may be any. */
+  public static RunResult runLifecycles(long seed, @Nullable Consumer<String> traceSink) {
+    boolean hasSplits = seed % 2 != 0;
+    Simulator simulator = new Simulator(seed, traceSink);
+    ClusterConfiguration cluster = RunConfiguration.draw(simulator, hasSplits).cluster();
+    List<Violation> violations = new LifecycleSimulation(simulator, cluster, hasSplits).runPhases();
+    return new RunResult(seed, violations, simulator.getCounters());
+  }
+
+  /** Like {@link #runSeed}, without the {@link LifecycleSimulation}. */
+  public static RunResult runWorkloads(long seed, @Nullable Consumer<String> traceSink) {
     boolean hasSplits = seed % 2 != 0;
     Simulator simulator = new Simulator(seed, traceSink);
     List<Violation> violations = new ArrayList<>(new Simulation(simulator, hasSplits).run());

@@ -5,6 +5,7 @@ import dev.dockslip.archive.upload.NodeArchive;
 import dev.dockslip.archive.upload.UploadEnvironment;
 import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.engine.archive.LogArchive;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,17 @@ public record SimulatedArchive(SimulatedObjectStore store, UploadSettings settin
     return new SimulatedArchive(
         new SimulatedObjectStore(simulator),
         new UploadSettings(defaults.uploadInterval(), defaults.maxBacklogBytes(), 2 << 10));
+  }
+
+  /** Returns this archive for nodes that have the setting {@code erasure.deadline}. */
+  public SimulatedArchive withErasureDeadline(Duration deadline) {
+    return new SimulatedArchive(
+        store,
+        new UploadSettings(
+            settings.uploadInterval(),
+            settings.maxBacklogBytes(),
+            settings.objectBytes(),
+            deadline));
   }
 
   LogArchive createNodeArchive(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows the restore procedure against a store whose requests may fail, and repeats a failed step.
  */
-final class RestoreOperator {
+public final class RestoreOperator {
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** That of the first attempt of a step. It falls with each further one. */
@@ -30,7 +30,7 @@ final class RestoreOperator {
   private final Simulator simulator;
   private final SimulatedObjectStore store;
 
-  RestoreOperator(Simulator simulator, SimulatedObjectStore store) {
+  public RestoreOperator(Simulator simulator, SimulatedObjectStore store) {
     this.simulator = simulator;
     this.store = store;
   }
@@ -39,7 +39,7 @@ final class RestoreOperator {
    * Stores the plan for {@code time}, or for the latest point. If the last timeline has no complete
    * backup yet, it takes the newest one that has, as the error suggests.
    */
-  RestorePlan createPlan(Archive archive, @Nullable Instant time) throws IOException {
+  public RestorePlan createPlan(Archive archive, @Nullable Instant time) throws IOException {
     ArchiveException firstRefusal = null;
     List<RestoreTarget> targets = new ArrayList<>(List.of(new RestoreTarget(null, null, time)));
     archive
@@ -89,7 +89,7 @@ final class RestoreOperator {
     }
   }
 
-  void restoreNode(SimulatedNode node, long planId) throws IOException {
+  public void restoreNode(SimulatedNode node, long planId) throws IOException {
     var _ =
         repeatStep(
             () -> {

@@ -35,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,6 @@ public final class RestoreSimulation {
   private static final int RESTORE_COUNT = 3;
   private static final int JOURNAL_PAGE_SIZE = 10;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> PRODUCER_NAMES = List.of("left", "right");
   private static final List<FaultType> FAULT_TYPES =
       List.of(
@@ -71,6 +69,7 @@ public final class RestoreSimulation {
   private final SimulatedObjectStore store;
   private final RestoreHistory history = new RestoreHistory();
   private final RestoreOperator operator;
+  private final RunWaiter waiter;
   private final List<SourceProducer> producers;
   private final boolean hasSplits;
   private SimulatedCluster cluster;
@@ -83,6 +82,7 @@ public final class RestoreSimulation {
     store = archive.store();
     store.setMaxLatencyMillis(simulator.drawElement(List.of(5.0, 50.0, 500.0)));
     operator = new RestoreOperator(simulator, store);
+    waiter = new RunWaiter(simulator);
     producers =
         PRODUCER_NAMES.stream().map(name -> new SourceProducer(name, simulator, history)).toList();
     // A short handler timeout would pause keys, which nobody resumes in this run.
@@ -135,13 +135,15 @@ public final class RestoreSimulation {
   private void waitUntilArchived() throws TimeoutException {
     DockslipClient client = connectClient();
     for (Placement.Partition partition : client.getPlacement().partitions()) {
-      long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+      long deadlineNanos = waiter.computeDeadlineNanos();
       Response.ArchiveStatus status;
       do {
-        checkDeadline(deadlineNanos, "partition " + partition.id() + " is archived");
+        waiter.checkDeadline(deadlineNanos, "partition " + partition.id() + " is archived");
         simulator.runFor(POLL_INTERVAL);
         status =
-            awaitResult("the status is read", client.getAdmin().getPartitionStatus(partition.id()))
+            waiter
+                .awaitResult(
+                    "the status is read", client.getAdmin().getPartitionStatus(partition.id()))
                 .archive();
       } while (!status.problem().isEmpty() || status.lagMillis() > POLL_INTERVAL.toMillis());
     }
@@ -180,12 +182,12 @@ public final class RestoreSimulation {
       node.replaceStorage(NodeStorage.createEmpty(simulator));
       node.start();
     }
-    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    long deadlineNanos = waiter.computeDeadlineNanos();
     do {
-      checkDeadline(deadlineNanos, "the recovery is applied");
+      waiter.checkDeadline(deadlineNanos, "the recovery is applied");
       simulator.runFor(POLL_INTERVAL);
     } while (!new SimulatedOperator(cluster).recover().applied());
-    waitUntil("the recovered timeline has segments", this::hasSegmentsOfLastTimeline);
+    waiter.waitUntil("the recovered timeline has segments", this::hasSegmentsOfLastTimeline);
     simulator.runFor(Duration.ofNanos(simulator.drawNanos(0.1, 1_000)));
     simulator.incrementCounter("restore.losses_after_recovery");
     destroyNodes();
@@ -267,7 +269,7 @@ public final class RestoreSimulation {
     }
     history.recordCallsEnabled();
     var _ =
-        awaitResult(
+        waiter.awaitResult(
             "calls are enabled",
             client
                 .getAdmin()
@@ -285,14 +287,14 @@ public final class RestoreSimulation {
    */
   private void checkJournal(DockslipClient client, String key) throws TimeoutException {
     List<String> steps =
-        awaitResult("key " + key + " is read", RestoreApplication.readSteps(client, key));
+        waiter.awaitResult("key " + key + " is read", RestoreApplication.readSteps(client, key));
     List<JournalRecord> records = new ArrayList<>();
     store.setFailureProbability(0.02);
     Response.JournalPage page;
     byte[] token = new byte[0];
     do {
       page =
-          awaitResult(
+          waiter.awaitResult(
               "the journal of key " + key + " is read",
               client
                   .getJournalReader()
@@ -319,14 +321,14 @@ public final class RestoreSimulation {
 
   private void resumeKeysOfLostCalls(DockslipClient client) throws TimeoutException {
     for (Response.FailedInvocation pause :
-        awaitResult(
+        waiter.awaitResult(
             "the paused keys are listed",
             client.getAdmin().listPausedKeys(RestoreApplication.KEYS.size()))) {
       if (pause.error().startsWith(KeyRow.LOST_CALL_PREFIX)) {
         simulator.incrementCounter("restore.keys_with_lost_calls");
         history.recordResumedKey(pause.key());
         var _ =
-            awaitResult(
+            waiter.awaitResult(
                 "key " + pause.key() + " is resumed",
                 client.getAdmin().retryKey(pause.keyType(), pause.key()).thenApply(_ -> true));
       }
@@ -336,12 +338,13 @@ public final class RestoreSimulation {
   private void resendSources(DockslipClient client) throws TimeoutException {
     resumeKeysOfLostCalls(client);
     producers.forEach(producer -> producer.start(cluster));
-    waitUntil("the sources are sent", () -> producers.stream().allMatch(SourceProducer::isDone));
+    waiter.waitUntil(
+        "the sources are sent", () -> producers.stream().allMatch(SourceProducer::isDone));
   }
 
   private void checkSteps(DockslipClient client, boolean isResent, RestorePlan plan)
       throws TimeoutException {
-    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    long deadlineNanos = waiter.computeDeadlineNanos();
     List<Violation> violations;
     do {
       resumeKeysOfLostCalls(client);
@@ -349,7 +352,8 @@ public final class RestoreSimulation {
       List<String> steps = new ArrayList<>();
       for (String key : RestoreApplication.KEYS) {
         steps.addAll(
-            awaitResult("key " + key + " is read", RestoreApplication.readSteps(client, key)));
+            waiter.awaitResult(
+                "key " + key + " is read", RestoreApplication.readSteps(client, key)));
       }
       violations =
           history.checkSteps(
@@ -366,9 +370,9 @@ public final class RestoreSimulation {
   private DockslipClient connectClient() throws TimeoutException {
     CompletableFuture<DockslipClient> connection = new CompletableFuture<>();
     new SimulatedClient(cluster, "operator").connect(ClientSettings.DEFAULTS, connection::complete);
-    waitUntil(
+    waiter.waitUntil(
         "all nodes are ready", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isReady));
-    return awaitResult("the client is connected", connection);
+    return waiter.awaitResult("the client is connected", connection);
   }
 
   private Instant drawTimeAfter(Instant startTime) {
@@ -378,31 +382,5 @@ public final class RestoreSimulation {
 
   private Instant getTime() {
     return Instant.EPOCH.plusNanos(simulator.getEpochNanos());
-  }
-
-  private <T> T awaitResult(String description, CompletableFuture<T> future)
-      throws TimeoutException {
-    waitUntil(description, future::isDone);
-    if (future.isCompletedExceptionally()) {
-      throw new TimeoutException(
-          "%s while waiting until %s".formatted(future.exceptionNow(), description));
-    }
-    return future.resultNow();
-  }
-
-  private void waitUntil(String description, BooleanSupplier condition) throws TimeoutException {
-    if (!simulator.runUntil(condition, TIMEOUT)) {
-      throw createTimeoutException(description);
-    }
-  }
-
-  private void checkDeadline(long deadlineNanos, String description) throws TimeoutException {
-    if (simulator.getNowNanos() >= deadlineNanos) {
-      throw createTimeoutException(description);
-    }
-  }
-
-  private static TimeoutException createTimeoutException(String description) {
-    return new TimeoutException("timeout after " + TIMEOUT + " while waiting until " + description);
   }
 }

@@ -155,6 +155,36 @@ enum Mutation {
       "OneIdPerHold"),
   LOST_CALL_PAUSES_NO_KEY(
       Rewrite.skip("engine.call.LostCallPauses.pauseKey", "save"), "LostCallPausesItsKey"),
+  ERASURE_KEEPS_EMITS(
+      Rewrite.replaceResult("engine.admin.ErasurePass.findErasedKey", "contains", 0),
+      "ErasedDataUnreadable"),
+  RESTORE_REPEATS_NO_ERASURE(
+      Rewrite.skip("engine.admin.RestoredErasures.applyToRows", "put"), "ErasedDataUnreadable"),
+  ERASURE_TAKES_EMITS_OF_OTHER_KEYS(
+      Rewrite.replaceResult("engine.admin.ErasurePass.findErasedKey", "contains", 1),
+      "KeysRetained"),
+  PURGE_TAKES_OTHER_KEY_TYPES(
+      Rewrite.replaceResult("engine.admin.KeyTypePurge.deleteKeys", "equals", 1), "KeysRetained"),
+  PURGE_KEEPS_STATE(
+      Rewrite.skip("engine.admin.KeyTypePurge.deleteKey", "clear"), "DeletedKeysEmpty"),
+  ERASURE_NEVER_ENDS(
+      Rewrite.replaceResult("engine.admin.KeyErasures.startPass", "stopCalls", 0),
+      "LifecycleCompletes"),
+  BROADCAST_CREATES_DELETED_KEY(
+      Rewrite.replaceResult(
+          "engine.invocation.InvocationStarter.startWaitingInput", "isUnstartedBroadcast", 0),
+      "BroadcastsExactlyOnce"),
+  BROADCAST_OMITS_KEYS(
+      Rewrite.skip("engine.listing.Broadcasts.appendEvents", "appendToInbox"),
+      "BroadcastsExactlyOnce"),
+  LISTING_OMITS_PARTITION(
+      Rewrite.addToResult("client.KeyScanMerge.addRanges", "max", 1L << 60), "ListingsComplete"),
+  EXPIRY_IGNORES_TIMEOUT(
+      Rewrite.replaceResult("engine.invocation.IdleExpiry.updateKey", "millis", 1_000L),
+      "ExpiryNeverEarly"),
+  KEYS_NEVER_EXPIRE(
+      Rewrite.replaceResult("engine.invocation.IdleExpiry.updateKey", "isUnused", 0),
+      "IdleKeysExpire"),
   OPEN_BLOCKS_NOT_COUNTED(
       Rewrite.replaceResult(
           "engine.journal.Journal.getOpenEntryBytes", "GETFIELD reservedBytes", 0L),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.verification.simulation.Simulation;
 import dev.dockslip.verification.simulation.checker.Checker;
+import dev.dockslip.verification.simulation.lifecycle.LifecycleCheck;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,8 @@ final class MutationTest {
             Simulation.BOUNDED_LOG,
             Simulation.EXCLUSIVE_LEASE)
         .containsAll(
-            Checker.ALL.stream().map(checker -> checker.getClass().getSimpleName()).toList());
+            Checker.ALL.stream().map(checker -> checker.getClass().getSimpleName()).toList())
+        .containsAll(
+            Arrays.stream(LifecycleCheck.values()).map(check -> check.checkerName).toList());
   }
 }
