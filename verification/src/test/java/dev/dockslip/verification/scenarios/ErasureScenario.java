@@ -11,14 +11,12 @@ import dev.dockslip.api.ValueState;
 import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CheckpointManifest;
 import dev.dockslip.archive.SegmentRange;
-import dev.dockslip.archive.upload.UploadSettings;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.journal.EntryCursor;
 import dev.dockslip.engine.journal.EntryFormat;
 import dev.dockslip.raft.Entry;
-import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -52,15 +50,7 @@ abstract class ErasureScenario extends KeySetScenario {
 
   final void setDeadline(Duration deadline) {
     nodeSettings = nodeSettings.withErasureDeadline(deadline);
-    UploadSettings uploads = requireNonNull(archive).settings();
-    archive =
-        new SimulatedArchive(
-            store,
-            new UploadSettings(
-                uploads.uploadInterval(),
-                uploads.maxBacklogBytes(),
-                uploads.objectBytes(),
-                deadline));
+    archive = requireNonNull(archive).withErasureDeadline(deadline);
   }
 
   private static void storeEverywhere(Context context, String event) {
