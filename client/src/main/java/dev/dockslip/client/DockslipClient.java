@@ -199,6 +199,14 @@ public final class DockslipClient implements AutoCloseable {
     return router.stageInputs(List.copyOf(submissions), stallNanos);
   }
 
+  /**
+   * Takes the submit time now, for events that a gateway has received but not parsed yet. Stage
+   * them through the result, or close it.
+   */
+  public InputArrival announceInputs() {
+    return router.announceInputs();
+  }
+
   /** Returns whether no input is staged, unaccepted or waiting for its outcome in a producer. */
   public CompletableFuture<Boolean> checkDrained() {
     return loop.startOperation(result -> result.complete(router.getInputReporter().isDrained()));

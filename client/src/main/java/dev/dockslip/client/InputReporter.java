@@ -140,6 +140,10 @@ final class InputReporter {
       return CompletableFuture.completedFuture(null);
     }
     stagedIndex.releaseAllAsDelayed();
+    Long arrivalNanos = stagedIndex.findArrivalNanos();
+    if (arrivalNanos != null) {
+      routesByPartition.keySet().forEach(partition -> recordDelay(partition, arrivalNanos));
+    }
     return registration.unregister(retryEndNanos);
   }
 
@@ -191,14 +195,22 @@ final class InputReporter {
     }
   }
 
-  /** Returns whether a source that is not stalled has yet to be read up to {@code timeNanos}. */
+  /**
+   * Returns whether a source or an {@link InputArrival} that is not stalled has yet to be read up
+   * to {@code timeNanos}.
+   */
   private boolean awaitsSource(long timeNanos) {
     for (long readNanos : sourceWatermarkNanos.values()) {
-      if (readNanos < timeNanos && loop.getNanoTime() - readNanos <= MAX_SOURCE_GAP_NANOS) {
+      if (awaitsReader(readNanos, timeNanos)) {
         return true;
       }
     }
-    return false;
+    Long arrivalNanos = stagedIndex.findArrivalNanos();
+    return arrivalNanos != null && awaitsReader(arrivalNanos, timeNanos);
+  }
+
+  private boolean awaitsReader(long readNanos, long timeNanos) {
+    return readNanos < timeNanos && loop.getNanoTime() - readNanos <= MAX_SOURCE_GAP_NANOS;
   }
 
   /**

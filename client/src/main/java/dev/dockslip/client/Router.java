@@ -115,6 +115,12 @@ final class Router implements NodeLink.Listener, ClientLoop.Activity {
     return inputReporter.getStagedIndex().addInputs(this, submissions, stallNanos);
   }
 
+  /** See {@link DockslipClient#announceInputs}. Thread-safe. */
+  InputArrival announceInputs() {
+    inputReporter.requestStart();
+    return inputReporter.getStagedIndex().addArrival(this);
+  }
+
   /** See {@link DockslipClient#closeAsync}. Thread-safe. */
   CompletableFuture<Void> close() {
     return loop.closeAfter(

@@ -3,6 +3,8 @@ package dev.dockslip.client;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.BufferedKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unaccepted inputs of a client that no producer holds: single events, and those that have yet
@@ -28,17 +31,50 @@ final class StagedInputIndex {
   private final Set<StagedInputs> indexedInputs = new LinkedHashSet<>();
   private final Set<StagedInputs> unindexedInputs = new LinkedHashSet<>();
 
+  /** Oldest first. */
+  private final Set<InputArrival> arrivals = new LinkedHashSet<>();
+
   /** Oldest first. Released entries are removed when a query or a later entry meets them. */
   private final Map<Integer, ArrayDeque<Entry>> entriesByPartition = new HashMap<>();
 
   /** Assigns the submit time under the lock, so an input that a report misses has a later one. */
   synchronized StagedInputs addInputs(
       Router router, List<Submission> submissions, LongSupplier stallNanos) {
-    StagedInputs inputs = new StagedInputs(router, submissions, stallNanos);
+    StagedInputs inputs =
+        new StagedInputs(router, submissions, stallNanos, router.getLoop().getNanoTime());
     if (!submissions.isEmpty()) {
       unindexedInputs.add(inputs);
     }
     return inputs;
+  }
+
+  synchronized InputArrival addArrival(Router router) {
+    var arrival = new InputArrival(router);
+    arrivals.add(arrival);
+    return arrival;
+  }
+
+  /** Adds {@code inputs}, which have the submit time of {@code arrival}, and returns them. */
+  synchronized StagedInputs replaceArrival(InputArrival arrival, StagedInputs inputs) {
+    arrivals.remove(arrival);
+    if (inputs.isPending(0)) {
+      clearIndex();
+      List<StagedInputs> sorted = new ArrayList<>(unindexedInputs);
+      sorted.add(inputs);
+      sorted.sort(Comparator.comparingLong(StagedInputs::getSubmitNanos));
+      unindexedInputs.clear();
+      unindexedInputs.addAll(sorted);
+    }
+    return inputs;
+  }
+
+  synchronized boolean removeArrival(InputArrival arrival) {
+    return arrivals.remove(arrival);
+  }
+
+  /** Returns the submit time of the oldest events whose keys are unknown, or null. */
+  synchronized @Nullable Long findArrivalNanos() {
+    return arrivals.isEmpty() ? null : arrivals.iterator().next().getSubmitNanos();
   }
 
   synchronized void removeInputs(StagedInputs inputs) {
@@ -50,7 +86,7 @@ final class StagedInputIndex {
   }
 
   synchronized boolean isEmpty() {
-    return indexedInputs.isEmpty() && unindexedInputs.isEmpty();
+    return indexedInputs.isEmpty() && unindexedInputs.isEmpty() && arrivals.isEmpty();
   }
 
   /** See {@link StagedInputs#releaseAsDelayed}. */
@@ -69,6 +105,10 @@ final class StagedInputIndex {
   }
 
   synchronized void reportInputs(InputReport report, Placement placement) {
+    Long arrivalNanos = findArrivalNanos();
+    if (arrivalNanos != null) {
+      report.addDelayedInputs(arrivalNanos);
+    }
     for (Iterator<StagedInputs> inputs = unindexedInputs.iterator(); inputs.hasNext(); ) {
       indexInputs(inputs.next(), placement);
       inputs.remove();

@@ -24,14 +24,14 @@ public final class StagedInputs implements AutoCloseable {
 
   private final long submitNanos;
 
-  /** The caller holds the lock of the router's {@link StagedInputIndex}. */
-  StagedInputs(Router router, List<Submission> submissions, LongSupplier stallNanos) {
+  StagedInputs(
+      Router router, List<Submission> submissions, LongSupplier stallNanos, long submitNanos) {
     this.router = router;
     this.submissions = submissions;
     this.stallNanos = stallNanos;
     stagedIndex = router.getInputReporter().getStagedIndex();
     pendingCount = submissions.size();
-    submitNanos = router.getLoop().getNanoTime();
+    this.submitNanos = submitNanos;
   }
 
   /**

@@ -2,8 +2,10 @@ package dev.dockslip.engine.admin;
 
 import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.call.StoredCall;
+import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Quarantine;
+import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
@@ -136,15 +138,26 @@ public final class KeyTypePurge {
                 .toByteArray());
   }
 
-  /** Without its type, a late message can create a key, but no handler gives that any data. */
+  /** Without its type, only a late message can create a key, which it pauses without data. */
   private void checkNotCreatedSince(KeyId keyId, PurgeCursor cursor) {
     KeyRow row = keys.load(keyId);
-    if (row.firstRecordIndex > cursor.bound() && !row.data.isEmpty()) {
+    if (row.firstRecordIndex > cursor.bound() && !(row.data.isEmpty() && hasOnlyMessages(row))) {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "key %s was created after the purge had started, by a version that has its type; start a new purge"
               .formatted(keyId));
     }
+  }
+
+  private boolean hasOnlyMessages(KeyRow row) {
+    return row.hasOpenInvocation
+        && isMessage(keys.getOpenInvocation(row))
+        && (row.getInboxSize() == 0 || isMessage(keys.getInboxHead(row).invocation()));
+  }
+
+  private static boolean isMessage(Invocation invocation) {
+    return invocation.trigger() instanceof Trigger.Event event
+        && ProducerRow.isOutboxId(event.producerId());
   }
 
   /**

@@ -153,23 +153,31 @@ public final class KeyStore {
    * takes their time: a later one would fire the timers that they may cancel.
    */
   public void appendUnqueuedInput(KeyRow row, Invocation invocation) {
+    appendUnqueuedInput(row, invocation, /* minTime= */ 0);
+  }
+
+  /** Likewise for an input that must follow the timers up to {@code minTime}. */
+  public void appendUnqueuedInput(KeyRow row, Invocation invocation, long minTime) {
     long time = clients.getReleaseTime();
     boolean mayFollowTimer = mustWait(row) || row.data.getFirstDueTime() <= time;
     appendToInbox(
         row,
-        mayFollowTimer ? Math.min(time, arrivals.findNextQueuedTime(row.id)) : time,
+        Math.max(
+            minTime, mayFollowTimer ? Math.min(time, arrivals.findNextQueuedTime(row.id)) : time),
         journal.getHeader().time,
         invocation);
   }
 
   /**
-   * Returns whether an input that is appended now would fire the key's first timer ahead of a
-   * queued or buffered input which may cancel it.
+   * Returns whether an input from {@code time} would fire a timer of the key ahead of a queued or
+   * buffered input, which may cancel it.
    */
-  public boolean mayHaveInputBeforeDueTimer(KeyRow row) {
-    long dueTime = row.data.getFirstDueTime();
-    return dueTime <= journal.getHeader().time
-        && (clients.getReleaseTime() < dueTime || arrivals.hasInputBefore(row.id, dueTime));
+  public boolean mayOvertakeCancellation(KeyRow row, long time) {
+    if (row.data.getFirstDueTime() > time) {
+      return false;
+    }
+    clients.pollReleaseTime(time);
+    return clients.getReleaseTime() < time || arrivals.hasInputBefore(row.id, time);
   }
 
   public void appendToInbox(KeyRow row, long submitTime, long earliestTime, Invocation invocation) {

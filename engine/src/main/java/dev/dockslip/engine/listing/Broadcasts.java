@@ -26,7 +26,9 @@ import dev.dockslip.protocol.message.KeyScan;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +44,8 @@ public final class Broadcasts implements InputOutcomes {
   private static final int PAGE_ROWS_PER_KEY = 4;
 
   /**
-   * How long after its due time a timer's wait for a lagging sender holds a broadcast. The event
-   * then fires it, as any producer's would. That is well within a request's default timeout.
+   * How long a broadcast waits for a lagging sender's earlier inputs. Its event then fires the due
+   * timers, as any producer's would.
    */
   private static final long MAX_INPUT_WAIT_MILLIS = 10_000;
 
@@ -51,6 +53,9 @@ public final class Broadcasts implements InputOutcomes {
   private final KeyStore keys;
   private final PartitionQuota quota;
   private final PageLoader loader;
+
+  /** By key type and name, when this leader got the first page: the event's submit time. */
+  private final Map<List<String>, Long> startTimes = new HashMap<>();
 
   public Broadcasts(LeaderContext context, KeyStore keys, PartitionQuota quota) {
     this.context = context;
@@ -108,26 +113,28 @@ public final class Broadcasts implements InputOutcomes {
     byte[] nextPosition = page.nextPosition();
     byte[] lastPosition = RowWriter.EMPTY_VALUE;
     long time = context.journal().getHeader().time;
+    List<String> broadcastId = List.of(request.keyType(), request.name());
+    long startTime = startTimes.computeIfAbsent(broadcastId, _ -> time);
     int keyCount = 0;
     for (KeyIndex.Row indexRow : page.rows()) {
       KeyRow row = keys.load(new KeyId(request.keyType(), indexRow.key()));
       boolean awaitsInputs =
-          keys.mayHaveInputBeforeDueTimer(row)
-              && time - row.data.getFirstDueTime() < MAX_INPUT_WAIT_MILLIS;
+          time - startTime < MAX_INPUT_WAIT_MILLIS && keys.mayOvertakeCancellation(row, startTime);
       if (keyCount > 0 && (awaitsInputs || context.journal().isEntryFull())) {
         nextPosition = indexRow.position();
         break;
       }
       if (awaitsInputs) {
-        throw new RequestException(
-            ErrorCode.OVERLOADED, "a due timer of key " + row.id + " waits for earlier inputs");
+        return new Response.BroadcastPage(0, false, page.lastHash());
       }
-      keys.appendToInbox(row, time, time, invocation);
+      keys.appendUnqueuedInput(row, invocation, startTime);
       keys.save(row);
       keyCount++;
       lastPosition = indexRow.position();
     }
-    if (nextPosition != null) {
+    if (nextPosition == null) {
+      startTimes.remove(broadcastId);
+    } else {
       // The shortest prefix that follows the last key is a part of a hash, so no key's name is
       // stored.
       nextPosition = Arrays.copyOf(nextPosition, Arrays.mismatch(lastPosition, nextPosition) + 1);

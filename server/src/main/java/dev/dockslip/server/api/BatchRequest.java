@@ -6,7 +6,6 @@ import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.client.StagedInputs;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
@@ -44,8 +43,7 @@ final class BatchRequest implements BodyHandler {
 
   private List<Line> batchLines = List.of();
 
-  /** Null until the body is complete. Its indexes are those of {@link #batchLines}. */
-  private @Nullable StagedInputs staged;
+  private final BodyStaging staging = new BodyStaging();
 
   /** Whether a failed attempt may have applied events. */
   private boolean mayBeApplied;
@@ -77,6 +75,11 @@ final class BatchRequest implements BodyHandler {
   }
 
   @Override
+  public void announceBody() {
+    staging.announceInputs(client);
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     batchLines = parser.finishBatch();
     stageLines(stallNanos);
@@ -84,11 +87,11 @@ final class BatchRequest implements BodyHandler {
 
   @Override
   public void releaseBody() {
-    requireNonNull(staged).close();
+    staging.releaseInputs();
   }
 
   private void stageLines(LongSupplier stallNanos) {
-    staged = client.stageInputs(BatchParser.listSubmissions(batchLines, traceContext), stallNanos);
+    staging.stageInputs(client, BatchParser.listSubmissions(batchLines, traceContext), stallNanos);
   }
 
   @Override
@@ -192,7 +195,8 @@ final class BatchRequest implements BodyHandler {
   private CompletableFuture<Outcome.Status> submitLine(
       Producer producer, int index, BatchResults results) {
     Line line = batchLines.get(index);
-    return requireNonNull(staged)
+    return staging
+        .getInputs()
         .submit(index, producer)
         .thenApply(
             outcome -> {

@@ -3,7 +3,6 @@ package dev.dockslip.server.api;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.client.Outcome;
-import dev.dockslip.client.StagedInputs;
 import dev.dockslip.client.Submission;
 import dev.dockslip.server.http.ApiRequest;
 import dev.dockslip.server.http.ApiResponse;
@@ -52,8 +51,7 @@ final class EventRequest implements BodyHandler {
   private @Nullable String previousKey;
   private Duration maxWait = DEFAULT_WAIT;
 
-  /** Null until the body is complete. */
-  private @Nullable StagedInputs staged;
+  private final BodyStaging staging = new BodyStaging();
 
   EventRequest(ApiContext context, ApiRequest request) {
     this.context = context;
@@ -63,6 +61,11 @@ final class EventRequest implements BodyHandler {
   @Override
   public void addChunk(ByteBuf chunk) {
     requireNonNull(upload).chunks().writeBytes(ByteBufUtil.getBytes(chunk));
+  }
+
+  @Override
+  public void announceBody() {
+    staging.announceInputs(context.getClient());
   }
 
   @Override
@@ -80,13 +83,14 @@ final class EventRequest implements BodyHandler {
     // releases stored them as Latin-1. An event that follows itself can only be a repeat of those.
     previousKey = isAscii(key) ? namedPreviousKey : key;
     maxWait = ApiContext.getWait(request, DEFAULT_WAIT);
-    staged = context.getClient().stageInputs(List.of(submission), stallNanos);
+    staging.stageInputs(context.getClient(), List.of(submission), stallNanos);
   }
 
   @Override
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
     List<String> previousKeys = previousKey == null ? List.of() : List.of(previousKey);
-    return requireNonNull(staged)
+    return staging
+        .getInputs()
         .submitEvent(0, key, previousKeys, maxWait, () -> {})
         .exceptionally(
             failure -> {
@@ -102,7 +106,7 @@ final class EventRequest implements BodyHandler {
 
   @Override
   public void releaseBody() {
-    requireNonNull(staged).close();
+    staging.releaseInputs();
   }
 
   private static boolean isAscii(String text) {

@@ -1,10 +1,7 @@
 package dev.dockslip.server.api;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.ProducerSettings;
-import dev.dockslip.client.StagedInputs;
 import dev.dockslip.protocol.TraceContext;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.server.http.ApiRequest;
@@ -29,8 +26,7 @@ final class IdempotentBatchRequest implements BodyHandler {
   private final @Nullable TraceContext traceContext;
   private List<Line> lines = List.of();
 
-  /** Null until the body is complete. */
-  private @Nullable StagedInputs staged;
+  private final BodyStaging staging = new BodyStaging();
 
   /** Null until the request runs. */
   private @Nullable IdempotentBatchDelivery delivery;
@@ -61,19 +57,24 @@ final class IdempotentBatchRequest implements BodyHandler {
   }
 
   @Override
+  public void announceBody() {
+    staging.announceInputs(client);
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     lines = parser.finishBatch();
-    staged =
-        client.stageInputs(
-            BatchParser.listSubmissions(lines, traceContext),
-            () -> delivery == null ? stallNanos.getAsLong() : delivery.getStallNanos());
+    staging.stageInputs(
+        client,
+        BatchParser.listSubmissions(lines, traceContext),
+        () -> delivery == null ? stallNanos.getAsLong() : delivery.getStallNanos());
   }
 
   @Override
   public CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory) {
     delivery =
         new IdempotentBatchDelivery(
-            requireNonNull(staged)::submitEvent,
+            staging.getInputs()::submitEvent,
             loop,
             waitingPermits,
             lines,
@@ -84,6 +85,6 @@ final class IdempotentBatchRequest implements BodyHandler {
 
   @Override
   public void releaseBody() {
-    requireNonNull(staged).close();
+    staging.releaseInputs();
   }
 }

@@ -17,6 +17,9 @@ public interface BodyHandler {
     return 0;
   }
 
+  /** Tells that the body has arrived, although further chunks await their decoding. */
+  default void announceBody() {}
+
   /**
    * Follows the last chunk, while the request may still have to wait for earlier ones of its
    * connection.
@@ -28,6 +31,9 @@ public interface BodyHandler {
   /** Runs the request, after the last chunk. What it accumulates is charged to {@code memory}. */
   CompletableFuture<ApiResponse> finishRequest(MemoryReservation memory);
 
-  /** Follows {@link #finishBody} once the request has its response, even if it has never run. */
+  /**
+   * Follows {@link #announceBody} or {@link #finishBody} once the request has its response, even if
+   * it has never run.
+   */
   default void releaseBody() {}
 }

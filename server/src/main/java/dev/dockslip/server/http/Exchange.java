@@ -123,6 +123,18 @@ final class Exchange {
       bodyBytes = 0;
       isDecoding = true;
       decodeSlice();
+      if (isDecoding) {
+        announceBody(handler);
+      }
+    }
+  }
+
+  private void announceBody(BodyHandler handler) {
+    try {
+      handler.announceBody();
+      finishedBody = handler;
+    } catch (RuntimeException exception) {
+      failRequest(exception);
     }
   }
 

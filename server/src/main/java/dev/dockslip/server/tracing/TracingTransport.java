@@ -101,6 +101,11 @@ record TracingTransport(ServiceTransport transport, Tracer tracer) implements Se
     }
 
     @Override
+    public boolean isTrial() {
+      return receiver.isTrial();
+    }
+
+    @Override
     public boolean hasRateLimit() {
       return receiver.hasRateLimit();
     }

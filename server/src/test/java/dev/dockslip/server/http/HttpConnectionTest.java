@@ -65,6 +65,7 @@ class HttpConnectionTest {
           new LoopbackAuthorizer());
   private final DecodingQueue decodingQueue = new DecodingQueue();
   private final EmbeddedChannel channel = openChannel();
+  private int announcedBodyCount;
 
   @ParameterizedTest
   @CsvSource(
@@ -447,6 +448,7 @@ class HttpConnectionTest {
     channel.pipeline().fireChannelRead(createCompressedRequest());
 
     assertThat(pendingResponses).as("started requests").isEmpty();
+    assertThat(announcedBodyCount).isEqualTo(1);
     assertThat(sendText(openChannel(), createHead("GET /echo/a", ""))).startsWith("HTTP/1.1 200");
 
     decodeBodies();
@@ -530,6 +532,11 @@ class HttpConnectionTest {
       objectBytes +=
           (int) chunk.toString(UTF_8).chars().filter(next -> next == '#').count()
               * (MAX_OBJECT_BYTES / 4);
+    }
+
+    @Override
+    public void announceBody() {
+      announcedBodyCount++;
     }
 
     @Override

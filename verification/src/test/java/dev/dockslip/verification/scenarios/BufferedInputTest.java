@@ -52,6 +52,7 @@ class BufferedInputTest extends SimulatedScenario {
         (context, event) -> {
           switch (event) {
             case "arm" -> context.timers().set("check-in", dueTime);
+            case "arm earlier" -> context.timers().set("earlier", Duration.ofMillis(300));
             case "cancel" -> context.timers().cancel("check-in");
             case "call" -> context.call("text", TEXTS, event);
             case "call async" -> context.callAsync("text", TEXTS, event);
@@ -153,18 +154,28 @@ class BufferedInputTest extends SimulatedScenario {
     assertThat(firingsByKey).containsOnlyKeys("idle");
   }
 
-  @Test
-  void broadcastDoesNotFireATimerAheadOfABufferedCancellation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void broadcastDoesNotFireATimerAheadOfABufferedCancellation(boolean hasEarlierTimer) {
     armTimers("cancelled");
+    if (hasEarlierTimer) {
+      processEvent("cancelled", "arm earlier");
+      awaitResult(client.getAdmin().pauseKey(ITEMS.name(), "cancelled"));
+      runFor(Duration.ofMillis(500));
+    }
     submitWork(6_000);
     var cancellation = submitEvent("cancelled", "cancel");
     runUntilDueTime(Duration.ofMillis(500));
     assertThat(cancellation).isNotDone();
 
     awaitResult(client.getAdmin().broadcastEvent(ITEMS, "late", "work"));
+    if (hasEarlierTimer) {
+      awaitResult(client.getAdmin().retryKey(ITEMS.name(), "cancelled"));
+    }
     awaitResult(cancellation);
+    runFor(MAX_LATENESS);
 
-    assertThat(firingsByKey).isEmpty();
+    assertThat(firingsByKey.values()).noneMatch(timer -> timer.name().equals("check-in"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.Codec;
 import dev.dockslip.api.KeyType;
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.client.ClusterAdmin;
 import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.ByteWriter;
@@ -456,9 +457,17 @@ class ClusterOperationsTest extends SimulatedScenario {
     assertThat(deletedCount).isEqualTo(3_000);
   }
 
-  @Test
-  void repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince() {
-    application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
+  @ParameterizedTest
+  @ValueSource(strings = {"event", "reject"})
+  void repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince(String laterEvent) {
+    application.addKeyType(
+        PARCELS,
+        (context, event) -> {
+          if (event.equals("reject")) {
+            throw new TerminalException(event);
+          }
+          countAndEmit(context, event);
+        });
     startCluster();
     Application withParcels = application.build();
     awaitResult(producer.trySubmit(Submission.of(PARCELS, "old", "event")).orElseThrow());
@@ -468,7 +477,7 @@ class ClusterOperationsTest extends SimulatedScenario {
         connectToLeader().exchangeRequest(first, Response.Purged.class).nextPageToken();
     assertThat(continuePurge(pageToken)).isInstanceOf(Response.Purged.class);
     deployVersion(withParcels);
-    awaitResult(producer.trySubmit(Submission.of(PARCELS, "new", "event")).orElseThrow());
+    awaitResult(producer.trySubmit(Submission.of(PARCELS, "new", laterEvent)).orElseThrow());
     deployWithoutParcels();
 
     Response repeated = continuePurge(pageToken);

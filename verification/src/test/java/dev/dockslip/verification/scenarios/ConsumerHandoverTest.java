@@ -91,7 +91,9 @@ class ConsumerHandoverTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(30));
 
     var closing = first.closeAsync();
-    runFor(Duration.ofMinutes(5).plusSeconds(6));
+    runFor(Duration.ofMinutes(5).minusSeconds(1));
+    assertThat(closing).isNotDone();
+    runFor(Duration.ofSeconds(7));
 
     assertThat(closing).isCompleted();
   }

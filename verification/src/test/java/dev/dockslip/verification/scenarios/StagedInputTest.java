@@ -3,6 +3,7 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.api.FiredTimer;
+import dev.dockslip.client.InputArrival;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.StagedInputs;
@@ -71,6 +72,31 @@ class StagedInputTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(5));
 
     assertThat(firingsByKey).isEmpty();
+  }
+
+  @Test
+  void announcedInputCancelsATimerThatIsDueBeforeItsKeyIsKnown() {
+    runFor(Duration.ofMillis(1600));
+    InputArrival arrival = client.announceInputs();
+    runFor(Duration.ofMillis(700));
+    var _ = client.stageInputs(List.of(Submission.of(ITEMS, "later", "cancel")), () -> 0);
+
+    StagedInputs staged =
+        arrival.stageInputs(List.of(Submission.of(ITEMS, "idle", "cancel")), () -> 0);
+    runFor(Duration.ofSeconds(1));
+    awaitResult(staged.submit(0, producer));
+
+    assertThat(firingsByKey).containsOnlyKeys(KEYS);
+    assertThat(firingsByKey.values()).allMatch(FiredTimer::hasCompleteInputs);
+  }
+
+  @Test
+  void inputThatStaysAnnouncedLeavesFiringsIncomplete() {
+    var _ = client.announceInputs();
+
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(firingsByKey.values()).isNotEmpty().noneMatch(FiredTimer::hasCompleteInputs);
   }
 
   @Test
