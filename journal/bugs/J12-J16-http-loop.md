@@ -25,4 +25,6 @@ The JDK's selector returns all 700 sockets at once, and has no such limit.
 
 **Tests.** `HttpConnectionTest.otherConnectionIsAnsweredWhileALargeCompressedBodyIsDecoded`, and the two that follow it.
 
+On a real node beside 32 such batches, a model tester measured 9.5 s before and 0.37 s after for the slowest small request.
+
 **Limit.** A client that pipelines large compressed bodies within one read still holds the loop for each of them but the last.

@@ -4,9 +4,12 @@
 
 **Cause.** A broadcast took the path of call results and redrives, which backdates an input to the time that all clients have reached.
 
-**Fix.** Its event has the time at which it reaches the key. That alone would fire every waiting timer ahead of its buffered cancellation, so a page ends at a key whose due timer may still have an earlier input. The broadcast
-continues once the clients have passed that due time, or 10 s after it. Waiting until they pass the *page's* arrival would add a lagging client's whole delay to each page.
+**Fix.** Its event is dated no earlier than the partition's first page. That alone would fire the waiting timers ahead of their buffered cancellations. So a page ends at a key with such a timer until the clients have passed that
+start, or for 10 s. It is answered as an empty page, so that no request times out.
+
+**Failed attempt (QUEUE2-F3).** The first version dated each event by its own page, and waited until the clients had passed the key's first due time. A model tester found three faults. A second due timer was not waited for. The refusal outlasted HTTP's
+timeout of 5 s. And with 30,000 recurring timers, the broadcast stopped at every key that was just due: 11 to 14 s instead of 2. A start time is fixed, so its wait happens once.
 
 **Tests.** `BufferedInputTest.broadcastFromAfterTheDueTimeRunsAfterTheTimer` and `broadcastDoesNotFireATimerAheadOfABufferedCancellation`.
 
-**Cost.** Beside a lagging client, a broadcast waits at each key with an overdue timer.
+**Cost.** Beside a lagging client, a broadcast waits up to 10 s per partition and leader.

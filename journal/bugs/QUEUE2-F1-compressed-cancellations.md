@@ -1,0 +1,12 @@
+# QUEUE2-F1: cancellations in a large compressed batch lost to complete firings
+
+**Found by** a model tester of the fix of J16. Of 60 timers that were due after the batch's last byte, 24 fired with complete inputs. The code before that fix had 22.
+
+**Cause.** A batch got its submit time once it was decoded. We had noticed that while fixing J16, and wrongly documented it as the body's arrival.
+
+**Fix.** A body that needs more than one slice gets its time at its last byte, as an `InputArrival`. Its keys are unknown, so the node's client delays its answers, as for a source: timers wait for up to 1 s, and then fire with
+incomplete inputs. Only lowering the watermark would make a firing incomplete whenever any large batch arrives.
+
+**Tests.** `StagedInputTest.announcedInputCancelsATimerThatIsDueBeforeItsKeyIsKnown` and `inputThatStaysAnnouncedLeavesFiringsIncomplete`.
+
+**Cost.** All timers wait while such a body is decoded, for at most 1 s.
