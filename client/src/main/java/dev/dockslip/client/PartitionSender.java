@@ -408,7 +408,7 @@ final class PartitionSender implements Route.Observer {
 
   /** Opens an anonymous producer on the partition, once it has an input for it. */
   private void openPartition() {
-    if (buffer.peekInput(queue) == null) {
+    if (!buffer.pollHasInput(queue)) {
       return;
     }
     state = State.OPENING;

@@ -273,6 +273,19 @@ final class ProducerBuffer {
     return refusedInputs;
   }
 
+  /** Returns whether {@code queue} has an input. If not, its next one wakes its sender. */
+  boolean pollHasInput(PartitionQueue queue) {
+    lock.lock();
+    try {
+      if (queue.inputs.isEmpty()) {
+        queue.wakeUpThresholdBytes = 0;
+      }
+      return !queue.inputs.isEmpty();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   @Nullable PendingInput peekInput(PartitionQueue queue) {
     lock.lock();
     try {
