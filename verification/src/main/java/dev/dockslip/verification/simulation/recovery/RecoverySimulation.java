@@ -186,6 +186,14 @@ public final class RecoverySimulation {
     long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
     List<Violation> effectViolations;
     do {
+      if (hasArchive) {
+        var _ =
+            awaitResult(
+                "the keys of lost calls are resumed",
+                SimulatedOperator.resumeKeysOfLostCalls(
+                    client.getAdmin(),
+                    _ -> simulator.incrementCounter("recovery.keys_with_lost_calls")));
+      }
       List<String> appliedInputs = new ArrayList<>();
       for (String key : RecoveryWorkload.KEYS) {
         appliedInputs.addAll(

@@ -1,8 +1,10 @@
 package dev.dockslip.verification.simulation.recovery;
 
+import dev.dockslip.client.Admin;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.client.RecoveryOptions;
+import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedCluster;
@@ -10,9 +12,11 @@ import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.Simulator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -81,6 +85,24 @@ public final class SimulatedOperator {
   /** Plans and applies, as with {@code --yes}. */
   public Response.RecoveryPlan recover() {
     return applyPlan(createPlan().id());
+  }
+
+  /** Runs {@code key retry-all --lost-calls}, and first passes each key to {@code listener}. */
+  public static CompletableFuture<?> resumeKeysOfLostCalls(Admin admin, Consumer<String> listener) {
+    return admin
+        .listPausedKeys(Integer.MAX_VALUE)
+        .thenCompose(
+            pauses -> {
+              List<CompletableFuture<?>> results = new ArrayList<>();
+              for (Response.FailedInvocation pause : pauses) {
+                if (pause.error().startsWith(KeyRow.LOST_CALL_PREFIX)) {
+                  listener.accept(pause.key());
+                  results.add(admin.retryKey(pause.keyType(), pause.key()));
+                }
+              }
+              return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
+            })
+        .thenApply(_ -> true);
   }
 
   /** Runs {@code command} with a new client, which knows the address of every node. */

@@ -10,7 +10,6 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.engine.NodeSettings;
-import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.split.ImportProgress;
 import dev.dockslip.protocol.Placement;
@@ -320,19 +319,15 @@ public final class RestoreSimulation {
   }
 
   private void resumeKeysOfLostCalls(DockslipClient client) throws TimeoutException {
-    for (Response.FailedInvocation pause :
+    var _ =
         waiter.awaitResult(
-            "the paused keys are listed",
-            client.getAdmin().listPausedKeys(RestoreApplication.KEYS.size()))) {
-      if (pause.error().startsWith(KeyRow.LOST_CALL_PREFIX)) {
-        simulator.incrementCounter("restore.keys_with_lost_calls");
-        history.recordResumedKey(pause.key());
-        var _ =
-            waiter.awaitResult(
-                "key " + pause.key() + " is resumed",
-                client.getAdmin().retryKey(pause.keyType(), pause.key()).thenApply(_ -> true));
-      }
-    }
+            "the keys of lost calls are resumed",
+            SimulatedOperator.resumeKeysOfLostCalls(
+                client.getAdmin(),
+                key -> {
+                  simulator.incrementCounter("restore.keys_with_lost_calls");
+                  history.recordResumedKey(key);
+                }));
   }
 
   private void resendSources(DockslipClient client) throws TimeoutException {
