@@ -73,7 +73,8 @@ The median is 1.02 times the release's, inside its range: **no gain at saturatio
 | [Light senders](light-senders.md) | With the others, the `timer-storm` row | The other producers' p99 was 76 ms against 55. Beside a saturated cluster it was 272, 510 and 832 against 73, 425 and 433 |
 
 Possible costs that are not settled: one hot key was 6 and 1% slower, small closed loops 2 to 6%, and the p99 of saturated messages twice as high, in the two undisturbed rounds.
-Single failovers on a busy machine took 562 ms against 443, and 165 to 305 against 108 to 148. None was repeated on an idle machine.
+Single failovers on a busy machine took 562 ms against 443, and 165 to 305 against 108 to 148. On 32 idle cores, four alternating runs of
+`bin/bench --workload fleet --keys 100000 --rate 30000 --warm-up 12 --duration 8 --kill-at 14` took 534, 219, 221 and 220 ms at `bbfde055`, against 197, 297, 180 and 171 at `75372526`. The medians differ by 32 ms, which is within the earlier range.
 
 ## What stands in the way
 
