@@ -64,7 +64,9 @@ under test.
 - [The cost of HTTP events and NDJSON lines](http-costs.md)
 - [Kafka connectors](kafka-connectors.md)
 - [Verifying Kafka's offsets and transactions](kafka-verification.md)
+- [Repairing a Kafka transaction without markers (EDGE-F5)](unfinished-transactions.md)
 - [Submit and tail](submit-and-tail.md)
+- [Two leads on clients that did not reproduce](client-leads.md)
 
 ## Scheduling and timers
 
@@ -72,6 +74,7 @@ under test.
 - [Overload: the collapse, and credit](credit.md)
 - [A light client behind a backlog](light-senders.md)
 - [Submit times and the input watermark](input-watermark.md)
+- [Messages between keys in the input watermark](message-watermark.md)
 - [Timers](timers.md)
 - [Timers after an outage](timer-storm.md)
 - [Scheduling handlers](handler-scheduling.md)
@@ -85,6 +88,8 @@ under test.
 
 - [Call intents and ids](call-intents.md)
 - [When a call's outcome is known](call-outcomes.md)
+- [A missing route or a missing resource](missing-routes.md)
+- [Permits for distant nodes, and without an issuer](rate-limit-permits.md)
 - [Three call queues](call-queues.md)
 - [Failures after a call](abandoned-calls.md)
 - [Calls that always fail](failing-calls.md)
@@ -94,6 +99,7 @@ under test.
 
 - [Isolating application versions](application-isolation.md)
 - [Containing inputs that kill a JVM](containment.md)
+- [Finding the input that ends successive processes](crash-evidence.md)
 - [Deployments and rate limits](deployments.md)
 - [State fields that another version has added](added-fields.md)
 - [Which version handles a call's result](result-versions.md)
@@ -112,10 +118,13 @@ under test.
 - [Reusing a dead node's id](node-id-reuse.md)
 - [A node's restart](startup.md)
 - [Slow nodes](slow-nodes.md)
+- [Starved nodes](starved-nodes.md)
 - [One online recovery, and starts that check the archive](recovery.md)
 - [Restored copies](restored-copies.md)
 - [The archive](archive.md)
 - [When a timeline is a backup, and when it began](archive-completeness.md)
+- [Call records](call-records.md)
+- [Messages after a recovery](messages-after-recovery.md)
 - [Emit sequences and cursors across restores](emit-sequences.md)
 - [Splits of two histories](splits-of-two-histories.md)
 
@@ -171,4 +180,6 @@ under test.
 - [Reproductions that format 4 made inapplicable](ported-reproductions.md)
 - [Whole-cluster simulation](simulation.md)
 - [Auditing rows in the simulator](row-audit.md)
+- [Simulating erasures, broadcasts, expiry, listings and purges](lifecycle-simulation.md)
+- [The fixed sleeps and repeated requests in tests](fixed-sleeps.md)
 - [Review of the changed tests](test-review.md)
