@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -29,6 +30,15 @@ class LogComparisonTest {
   @Test
   void refusesAChangeThatCompactionCannotExplain() {
     var replaced = List.of(READ_RECORDS.get(0), createRecord(1, "other"), READ_RECORDS.get(2));
+
+    assertThatThrownBy(() -> compareLog(replaced, /* allowsCompaction= */ true))
+        .hasMessageContaining("no longer hold");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONN-F5", message = "Expecting code to raise a throwable")
+  void refusesAReplacedRecordBesideACompactedOne() {
+    var replaced = List.of(createRecord(1, "other"), READ_RECORDS.get(2));
 
     assertThatThrownBy(() -> compareLog(replaced, /* allowsCompaction= */ true))
         .hasMessageContaining("no longer hold");

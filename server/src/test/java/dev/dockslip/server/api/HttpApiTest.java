@@ -22,6 +22,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.server.ScriptedCluster;
 import dev.dockslip.server.Step;
 import dev.dockslip.server.http.RawHttp;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -343,6 +344,21 @@ class HttpApiTest {
 
     selectNode().post(path + "/fetch", cursor).expectStatus(200);
     selectNode().send("DELETE", path, "").expectStatus(200);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "K14", message = "fenced")
+  void delayedClaimDoesNotFenceALaterConsumer() {
+    String path = "/v1/outputs/notes/subscriptions/overtaken";
+    String cursor = selectNode().post(path + "/claim", "").expectStatus(200).toString();
+    try {
+      // This claim was sent first, and a proxy has held it back.
+      selectNode().post(path + "/claim", "");
+
+      selectNode().post(path + "/fetch", cursor).expectStatus(200);
+    } finally {
+      selectNode().send("DELETE", path, "").expectStatus(200);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dockslip.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,30 @@ class ManyPartitionsTest {
       }
     }
 
+    expectFewOptionsFiles(directory, PARTITIONS.size() / 2);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OPS4-F3", message = "to be less than")
+  void snapshotsDoNotEachRewriteTheOptions(@TempDir Path directory) throws IOException {
+    try (StateStore store = RocksDbStateStore.open(directory, StateStoreSettings.DEFAULT, 1)) {
+      store.preparePartitions(PARTITIONS);
+      for (int partition : PARTITIONS.subList(0, 20)) {
+        try (PartitionStore source = store.openPartition(PARTITIONS.getLast());
+            SnapshotReader reader = source.openSnapshot();
+            SnapshotWriter writer = store.createSnapshotWriter(partition)) {
+          for (byte[] chunk; (chunk = reader.readChunk(1024)) != null; ) {
+            writer.writeChunk(chunk);
+          }
+          writer.install(new Checkpoint(1, 1)).close();
+        }
+      }
+    }
+
+    expectFewOptionsFiles(directory, PARTITIONS.size() / 2);
+  }
+
+  private static void expectFewOptionsFiles(Path directory, int maxNumber) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
       assertThat(
               files
@@ -34,7 +59,7 @@ class ManyPartitionsTest {
                   .filter(name -> name.startsWith(OPTIONS_PREFIX))
                   .map(name -> Integer.parseInt(name.substring(OPTIONS_PREFIX.length()))))
           .isNotEmpty()
-          .allSatisfy(number -> assertThat(number).isLessThan(PARTITIONS.size() / 2));
+          .allSatisfy(number -> assertThat(number).isLessThan(maxNumber));
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.dockslip.client.Submission;
 import dev.dockslip.protocol.FormatVersions;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -61,6 +62,18 @@ class ReusedPositionTest extends SimulatedScenario {
   @Test
   void anotherEventInAnotherPartitionIsAConflictAfterACrash() {
     startPartitionsAtCurrentFormat();
+    expectConflictInAnotherPartitionAfterACrash();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONN2-F7", message = "expected: CONFLICT.*but was: PROCESSED")
+  void anotherEventInAnotherPartitionIsAConflictAtFormat4() {
+    partitionCount = 3;
+    startClusterAtFormat(4);
+    expectConflictInAnotherPartitionAfterACrash();
+  }
+
+  private void expectConflictInAnotherPartitionAfterACrash() {
     String otherKey = findKeyOutsidePartitionOf("key-1");
     SimulatedClient process = new SimulatedClient(cluster, "crashing");
     awaitResult(submitPosition(awaitResult(connectClient(process).openProducerAsync(SETTINGS)), 1));
