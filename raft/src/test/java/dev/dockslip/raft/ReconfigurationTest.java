@@ -1,4 +1,5 @@
 package dev.dockslip.raft;
+import dev.dockslip.testsupport.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,25 @@ final class ReconfigurationTest extends GroupScenario {
     runMove(List.of(4, 5, 6), 10);
 
     assertThat(group.findLeader().orElseThrow().id).isIn(4, 5);
+  }
+
+  /** The leaving and the joining voter share a zone, which fails just after the promotion. */
+  @Test
+  @ExpectedFailure(bugs = "RACKS-F1", message = "a leader after the loss of the zone")
+  void moveSurvivesTheLossOfItsZoneWhileItHasFourVoters() {
+    SimulatedNode leaving = startGroup(4, 3);
+    List<Integer> target = getFollowers().stream().map(node -> node.id).toList();
+    for (int tick = 0; tick < 200 && leaving.raft.getMembership().voters().size() < 4; tick++) {
+      runMove(target, 1);
+    }
+    group.runFor(100);
+    assertThat(group.getNode(target.getFirst()).raft.getMembership().voters()).hasSize(4);
+
+    leaving.crash();
+    group.getNode(4).crash();
+    runMove(target, 200);
+
+    assertThat(group.findLeader()).as("a leader after the loss of the zone").isPresent();
   }
 
   @Test
