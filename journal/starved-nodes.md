@@ -42,6 +42,7 @@ bounds of `ReplicaPlanner`, which gives the slow node no replica back, so the tw
   through holds of 40 s while it was saturated, and a timer was 17.9 s late. Hence the 40%, a limit of 500 ms during copies, and the end of a hold without a cause after 1.5 s of
   saturated peers. See [J29](bugs/J29-J15-J13-near-saturation.md).
 - **A healthy node held itself as saturated for 29 s**, because its input waited for starved followers, and so refused their partitions. That hold now ends when all its peers are starved, and lasts only while a peer has idle time.
+- **A second hold ended for all partitions at once.** In `slow-node`, a throttled node got its four back within 0.12 s, a minute after the fault. That is the time for which `QueueingLimit` avoids a peer, which now ends in the ramp too.
 - **A peer without power looked idle** for the 2 s in which its link stays up. Reports expire after 750 ms.
 - **The controller saw no saturation.** We blamed large batches, and built a measure of queues without a commit. The cause was that credit holds the latency at 90 ms, just below our threshold of 100,
   and that fewer than 100 runs reported no latency. The measure was deleted.

@@ -14,4 +14,4 @@
 Sampling the CPU limit takes 0.25% of a core.
 
 **Tests.** In `SlowNodeTest`: `starvedNodeShedsToItsIdlePeerWhileTheThirdNodeIsDown`, `slowNodeHandsOverWhileTheThirdNodeIsDown`, `twoStarvedNodesShedToTheThird`,
-`twoThrottledNodesHandOverToTheThird` and `partitionsReturnOneAtATimeWhileTheNodeKeepsUp`. Also `StarvedCopysetTest` and `IdleCpuSamplerTest`.
+`twoThrottledNodesHandOverToTheThird` and `partitionsReturnOneAtATimeWhileTheNodeKeepsUp`. Also `SlowLinkTest.leaderThatExceededTheQueueingLimitGetsItsPartitionsBackOneAtATime`, `StarvedCopysetTest` and `IdleCpuSamplerTest`.

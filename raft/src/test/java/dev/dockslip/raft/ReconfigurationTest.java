@@ -1,8 +1,8 @@
 package dev.dockslip.raft;
-import dev.dockslip.testsupport.ExpectedFailure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

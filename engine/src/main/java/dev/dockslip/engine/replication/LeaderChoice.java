@@ -83,6 +83,12 @@ final class LeaderChoice {
         || host.slowNodeDetector.hasPeerDeclined(nodeId, isPreferred ? rampDelayNanos : 0);
   }
 
+  /** See {@link QueueingLimit#isDegraded}. A ramp follows the end of that period too. */
+  boolean isDegraded(int nodeId) {
+    long delayNanos = nodeId == replicaIds.getFirst() ? rampDelayNanos : 0;
+    return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime() - delayNanos);
+  }
+
   /** Returns whether this replica campaigns first when {@code leaderId} is down. */
   boolean isFirstSuccessorOf(int leaderId) {
     return host.nodeId == findFirstSuccessor(leaderId);

@@ -477,6 +477,10 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
     return leaderChoice.isDeclinedBy(nodeId);
   }
 
+  boolean isDegraded(int nodeId) {
+    return leaderChoice.isDegraded(nodeId);
+  }
+
   List<Integer> listHealthyFollowers() {
     return raft.listHealthyFollowers();
   }

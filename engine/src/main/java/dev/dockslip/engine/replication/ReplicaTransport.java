@@ -73,7 +73,7 @@ final class ReplicaTransport implements RaftTransport {
 
   @Override
   public boolean isDegraded(int nodeId) {
-    return host.queueingLimit.isDegraded(nodeId, host.loop.getNanoTime());
+    return replica.isDegraded(nodeId);
   }
 
   @Override

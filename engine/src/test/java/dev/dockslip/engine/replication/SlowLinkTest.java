@@ -109,6 +109,25 @@ final class SlowLinkTest extends ClusterScenario {
   }
 
   @Test
+  void leaderThatExceededTheQueueingLimitGetsItsPartitionsBackOneAtATime() {
+    startCluster(3, 9);
+    clock.runFor(4_000);
+    setBandwidth(getNode(1), 100_000);
+    proposeCommand(getNode(1), 3_900_000);
+    clock.runFor(15_000);
+    assertThat(countLedPartitions(getNode(1))).isZero();
+    setBandwidth(getNode(1), 0);
+    getNode(1).crash();
+    getNode(1).start();
+
+    clock.runUntil("node 1 leads again", 90_000, () -> countLedPartitions(getNode(1)) > 0);
+    clock.runFor(1_000);
+
+    assertThat(countLedPartitions(getNode(1))).isOne();
+    clock.runUntil("node 1 has its share", 10_000, () -> countLedPartitions(getNode(1)) == 3);
+  }
+
+  @Test
   void leaderWhoseLinksCarryLessThanBeforeIsReplacedWithinTheDeadlineOfTimers() {
     startCluster(3, 1);
     for (int count = 0; count < 4; count++) {
@@ -223,6 +242,10 @@ final class SlowLinkTest extends ClusterScenario {
       clock.runFor(100);
     }
     clock.runFor(3_000);
+  }
+
+  private static long countLedPartitions(TestNode node) {
+    return node.host.getStatus().stream().filter(status -> status.leaderId() == node.id).count();
   }
 
   private boolean hasSuccessor() {
