@@ -6,7 +6,9 @@ import dev.dockslip.verification.chaos.history.History;
 import dev.dockslip.verification.chaos.history.HistoryIndex;
 import dev.dockslip.verification.chaos.history.Interval;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds late timers in a run without injected faults, on a machine that may stall. It takes the
@@ -14,7 +16,8 @@ import java.util.List;
  * of any node or client excuses the timers that it overlaps.
  */
 public final class ResponsiveLateness {
-  private static final long MAX_LATENCY_US = 1_000_000;
+  /** A firing can need several round trips, which must fit its deadline with room to spare. */
+  private static final long MAX_LATENCY_US = 500_000;
 
   private ResponsiveLateness() {}
 
@@ -44,9 +47,17 @@ public final class ResponsiveLateness {
   private static List<Interval> listStalls(HistoryIndex index) {
     List<Interval> stalls = new ArrayList<>();
     List<History.Input> inputs = index.getHistory().inputs();
+    Map<Integer, Long> lastOutcomeTimesUs = new HashMap<>();
+    index
+        .getHistory()
+        .acknowledgements()
+        .forEach(outcome -> lastOutcomeTimesUs.put(outcome.inputId(), outcome.timeUs()));
     for (History.Input input : inputs) {
       History.Acknowledgement outcome = index.findDurableAcknowledgement(input.event().inputId());
-      long endUs = outcome == null ? Long.MAX_VALUE : outcome.timeUs();
+      long endUs =
+          outcome == null
+              ? lastOutcomeTimesUs.getOrDefault(input.event().inputId(), Long.MAX_VALUE)
+              : outcome.timeUs();
       if (endUs - input.submitUs() > MAX_LATENCY_US) {
         stalls.add(new Interval(input.submitUs(), endUs));
       }

@@ -32,6 +32,13 @@ class ResponsiveLatenessTest {
   }
 
   @Test
+  void promptUnknownOutcomeExcusesNothing() {
+    sample.acknowledgeEvent(sample.submitEvent(Operation.COUNT, 0), Outcome.Status.UNKNOWN, null);
+
+    assertThat(countAfterFiringAt(7_500)).isEqualTo(1);
+  }
+
+  @Test
   void stalledLoadExcusesTheTimer() {
     runLoadUntil(3_000);
     sample.nowMs = 4_500;
