@@ -162,12 +162,13 @@ public final class CallQueues {
       return false;
     }
     String version = invocation.pin().version();
+    boolean isReleased =
+        invocation.pin().isReleased()
+            && !version.isEmpty()
+            && !version.equals(context.application().version());
+    CallOrigin origin = CallOrigin.UNKNOWN.withVersion(version).withReleased(isReleased);
     ServicePolicy policy =
-        requireNonNull(
-                context
-                    .services()
-                    .selectBinding(result.service(), CallOrigin.UNKNOWN.withVersion(version)))
-            .policy();
+        requireNonNull(context.services().selectBinding(result.service(), origin)).policy();
     StoredCall.Mode asyncMode =
         result.needsHandler() ? StoredCall.Mode.ASYNC_WITH_HANDLER : StoredCall.Mode.ASYNC;
     enqueueCall(
@@ -182,7 +183,7 @@ public final class CallQueues {
             /* waitEndTime= */ TimeIndex.NO_TIME,
             /* stopTime= */ TimeIndex.NO_TIME,
             StoredCall.Attempts.NONE,
-            new CallOrigin(version, policy.timeout(), policy.maxProcessingTime()),
+            new CallOrigin(version, policy.timeout(), policy.maxProcessingTime(), isReleased),
             /* mayHaveLostAttempt= */ invocation.id() <= journal.getHeader().getIdRangeStart()),
         /* isBacklog= */ true);
     return true;

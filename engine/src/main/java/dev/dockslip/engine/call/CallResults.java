@@ -259,7 +259,7 @@ public final class CallResults {
               keepsRequest ? request.body() : null);
       String version = call.origin().version();
       VersionPin pin =
-          version.isEmpty() ? VersionPin.NONE : new VersionPin(version, /* isReleased= */ false);
+          version.isEmpty() ? VersionPin.NONE : new VersionPin(version, call.origin().isReleased());
       keys.appendUnqueuedInput(row, Invocation.createUnstarted(trigger, pin));
     } else {
       keys.putOpenInvocation(

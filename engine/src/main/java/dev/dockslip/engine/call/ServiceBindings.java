@@ -22,6 +22,9 @@ public record ServiceBindings(Application application) {
 
   /** Returns the binding of the version that made a call or, if the node lacks it, the current. */
   public @Nullable ServiceBinding selectBinding(String service, CallOrigin origin) {
+    if (origin.isReleased() && application.services().containsKey(service)) {
+      return application.services().get(service);
+    }
     ServiceBinding binding =
         application
             .otherVersions()

@@ -48,6 +48,11 @@ public record StoredCall(
   /** The {@code startTime} of a row of format 1, which ends after its trace context. */
   public static final long UNKNOWN_START_TIME = 0;
 
+  private static final int LOST_ATTEMPT_FLAG = 1;
+
+  /** Since format 5. */
+  private static final int RELEASED_ORIGIN_FLAG = 2;
+
   /**
    * The attempts that have started, and why the last finished one had no definite result.
    *
@@ -97,7 +102,7 @@ public record StoredCall(
     if (reader.hasRemaining()) {
       attempts = new Attempts(attempts.count(), attempts.lastError(), reader.readVarint(), null);
     }
-    boolean mayHaveLostAttempt = reader.hasRemaining() && reader.readBoolean();
+    int flags = reader.hasRemaining() ? reader.readByte() : 0;
     if (reader.hasRemaining()) {
       attempts = attempts.withRefusalWait(RefusalWait.readFrom(reader));
     }
@@ -111,8 +116,8 @@ public record StoredCall(
         waitEndTime,
         stopTime,
         attempts,
-        origin,
-        mayHaveLostAttempt);
+        origin.withReleased((flags & RELEASED_ORIGIN_FLAG) != 0),
+        /* mayHaveLostAttempt= */ (flags & LOST_ATTEMPT_FLAG) != 0);
   }
 
   ByteWriter writeTo(ByteWriter writer) {
@@ -123,8 +128,11 @@ public record StoredCall(
     writeOptionalTime(stopTime, writer);
     origin.writeTo(writer.writeVarint(attempts.count()).writeString(attempts.lastError()));
     RefusalWait refusalWait = attempts.refusalWait();
-    if (attempts.retryTime() != 0 || mayHaveLostAttempt || refusalWait != null) {
-      writer.writeVarint(attempts.retryTime()).writeBoolean(mayHaveLostAttempt);
+    int flags =
+        (mayHaveLostAttempt ? LOST_ATTEMPT_FLAG : 0)
+            | (origin.isReleased() ? RELEASED_ORIGIN_FLAG : 0);
+    if (attempts.retryTime() != 0 || flags != 0 || refusalWait != null) {
+      writer.writeVarint(attempts.retryTime()).writeByte(flags);
     }
     return refusalWait == null ? writer : refusalWait.writeTo(writer);
   }

@@ -261,6 +261,24 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "CALL3-F1", message = "refusals of the missing resources")
+  void twoMissingResourcesAreRefusedWithoutAFurtherSuccess() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt -> createResponse(attempt.request().equals("valid") ? 200 : 404, "refused");
+    startCluster();
+    processEvent("other", "valid");
+
+    List<String> keys = submitCharges(2);
+    runFor(Duration.ofMinutes(3));
+
+    assertThat(keys)
+        .flatMap(consumer::getEmits)
+        .as("refusals of the missing resources")
+        .containsExactly("refused", "refused");
+  }
+
+  @Test
   void missingRouteRefusesNoCallWhileAnotherRouteSucceeds() {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
     var chargeHandler = eventHandler;

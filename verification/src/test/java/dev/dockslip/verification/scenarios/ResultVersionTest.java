@@ -7,6 +7,7 @@ import dev.dockslip.api.Application;
 import dev.dockslip.api.CallResult;
 import dev.dockslip.api.Context;
 import dev.dockslip.api.KeyedHandler;
+import dev.dockslip.api.TerminalException;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.Deployment;
@@ -34,6 +35,9 @@ class ResultVersionTest extends SimulatedScenario {
       ValueState.of("shipment", FirstShipment.class);
   private static final ValueState<SecondShipment> SECOND =
       ValueState.of("shipment", SecondShipment.class);
+
+  private static final AttemptResult NO_ROUTE =
+      AttemptResult.classifyHttpResponse(404, new byte[0], 0);
 
   private final Map<String, Application> versions = new HashMap<>();
   private Deployment deployment = Deployment.NONE;
@@ -80,6 +84,56 @@ class ResultVersionTest extends SimulatedScenario {
     assertThat(waitUntilPaused("key").error()).contains("v2 made it", "v1 ran now");
     deployVersion("v2");
     awaitResult(client.getAdmin().retryKey(ITEMS.name(), "key"));
+    assertEmits("key", "hold recorded");
+  }
+
+  @Test
+  void redrivenCallUsesTheEndpointOfTheCurrentVersion() {
+    addVersion("v1", ResultVersionTest::updateFirst, null);
+    addVersion("v2", ResultVersionTest::updateFirst, null);
+    long invocationId = refuseHoldOfFirstVersion();
+    var firstEndpoint = services.getAttempts().getFirst().endpoint();
+    services.responder = _ -> RecordingServices.UNAVAILABLE;
+
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    restartAllNodes(Duration.ofSeconds(1));
+    int attemptCount = services.getAttempts().size();
+    services.responder = RecordingServices::answerWithIndex;
+    waitUntil("the call is sent again", () -> services.getAttempts().size() > attemptCount);
+
+    assertThat(services.getAttempts().getLast().endpoint()).isNotEqualTo(firstEndpoint);
+    assertThat(services.getCallIds()).hasSize(1);
+  }
+
+  @Test
+  void currentVersionHandlesTheNextRefusalOfARedrivenCall() {
+    addVersion("v1", ResultVersionTest::updateFirst, null);
+    addVersion("v2", ResultVersionTest::updateFirst, context -> context.emit(LOG, "handled"));
+    long invocationId = refuseHoldOfFirstVersion();
+
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+    runFor(Duration.ofMinutes(6));
+
+    assertEmits("key", "handled");
+  }
+
+  @Test
+  void responseToARedrivenCallReachesItsVersionIfTheCurrentOneIgnoresIt() {
+    addVersion(
+        "v1",
+        ResultVersionTest::updateFirst,
+        context -> {
+          if (deployment.activeVersion().isEmpty()) {
+            throw new TerminalException("the hold is refused");
+          }
+          context.emit(LOG, "hold recorded");
+        });
+    addVersion("v2", ResultVersionTest::updateFirst, _ -> {});
+    long invocationId = refuseHoldOfFirstVersion();
+    services.responder = RecordingServices::answerWithIndex;
+
+    awaitResult(client.getAdmin().redriveDeadLetter(ITEMS.name(), "key", invocationId));
+
     assertEmits("key", "hold recorded");
   }
 
@@ -282,6 +336,16 @@ class ResultVersionTest extends SimulatedScenario {
     processEvent("key", "hold");
   }
 
+  /** Makes the first version's call find no route, and deploys the second one after its refusal. */
+  private long refuseHoldOfFirstVersion() {
+    startWithFirstVersion();
+    services.responder = _ -> NO_ROUTE;
+    processEvent("key", "hold");
+    runFor(Duration.ofMinutes(6));
+    deployVersion("v2");
+    return awaitResult(client.getAdmin().listDeadLetters(1)).getFirst().invocationId();
+  }
+
   /** The second version ignores holds, and has written its field since the call. */
   private void startHoldOfFirstVersion(Consumer<Context> resultHandler) {
     addVersion("v1", ResultVersionTest::updateFirst, resultHandler);
@@ -346,7 +410,7 @@ class ResultVersionTest extends SimulatedScenario {
         Application.builder()
             .addKeyType(ITEMS, handler)
             .addOutput(LOG, SUBSCRIPTION)
-            .addService(PAYMENTS, URI.create("http://127.0.0.1/simulated"))
+            .addService(PAYMENTS, URI.create("http://127.0.0.1/" + version))
             .build()
             .withVersion(version));
   }
