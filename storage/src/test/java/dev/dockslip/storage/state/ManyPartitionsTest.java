@@ -43,7 +43,7 @@ class ManyPartitionsTest {
           for (byte[] chunk; (chunk = reader.readChunk(1024)) != null; ) {
             writer.writeChunk(chunk);
           }
-          writer.install(new Checkpoint(1, 1)).close();
+          writer.install(reader.getCheckpoint()).close();
         }
       }
     }
