@@ -2,7 +2,10 @@ package dev.dockslip.archive.maintenance;
 
 import dev.dockslip.archive.Archive;
 import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CallRecordStore;
+import dev.dockslip.archive.ErasureLedger;
+import dev.dockslip.archive.LogPoint;
 import dev.dockslip.archive.Timeline;
 import dev.dockslip.archive.restore.FirstBackup;
 import dev.dockslip.archive.restore.LostCalls;
@@ -69,25 +72,65 @@ public final class ArchiveExpiry {
     long keptId = plan.source().id();
     List<String> names = listLostCallChunks(archive, keptId);
     names.addAll(archive.listObjectsBefore(keptId));
+    long minRequiredEndTime = LostCalls.getMinEndTime(plan.getCompleteTime());
+    long minRestorableEndTime = LostCalls.getMinEndTime(findFirstRestorableTime(archive, plan));
+    long lastErasureTime = findLastCheckpointedErasureTime(archive, plan);
     // An erasure stays in its ledger while a kept object can have been opened before it.
     long minKeptErasureTime = Long.MAX_VALUE;
     for (CallRecordStore.Item item : archive.getCallRecords().listItems(keptId, 0)) {
-      if (item.endTime() < LostCalls.getMinEndTime(plan)) {
+      long minOpenTime = item.endTime() - CallRecordStore.OBJECT_WINDOW.multipliedBy(2).toMillis();
+      // The points before the given time keep their records, unless those may name an erased key.
+      if (item.endTime() < minRequiredEndTime
+          && (item.endTime() < minRestorableEndTime || minOpenTime <= lastErasureTime)) {
         names.add(item.name());
       } else {
-        minKeptErasureTime =
-            Math.min(
-                minKeptErasureTime,
-                item.endTime() - CallRecordStore.OBJECT_WINDOW.multipliedBy(2).toMillis());
+        minKeptErasureTime = Math.min(minKeptErasureTime, minOpenTime);
       }
     }
     for (PartitionPlan partition : plan.partitions()) {
       names.addAll(
-          archive
-              .getStream(keptId, partition.partition(), partition.recoveryId())
+          openStream(archive, plan, partition)
               .listObjectsBefore(partition.checkpointIndex(), minKeptErasureTime));
     }
     return names;
+  }
+
+  /**
+   * Returns a lower bound on the points that the checkpoints of {@code plan} can restore. A child's
+   * checkpoint is no bound, because a restore can go back before its split.
+   */
+  private static Instant findFirstRestorableTime(Archive archive, RestorePlan plan)
+      throws IOException {
+    long time = 0;
+    for (PartitionPlan partition : plan.partitions()) {
+      if (plan.source().partitions().stream()
+          .anyMatch(range -> range.id() == partition.partition())) {
+        LogPoint point =
+            openStream(archive, plan, partition).findPoint(partition.checkpointIndex());
+        time = point == null ? time : Math.max(time, point.summary().getTimeMillis());
+      }
+    }
+    return Instant.ofEpochMilli(time);
+  }
+
+  /** Returns the time of the last erasure that a checkpoint of {@code plan} has, or 0. */
+  private static long findLastCheckpointedErasureTime(Archive archive, RestorePlan plan)
+      throws IOException {
+    long time = 0;
+    for (PartitionPlan partition : plan.partitions()) {
+      for (ErasureLedger.Item item :
+          openStream(archive, plan, partition).getErasures().listItems()) {
+        if (item.index() <= partition.checkpointIndex()) {
+          time = Math.max(time, item.time().toEpochMilli());
+        }
+      }
+    }
+    return time;
+  }
+
+  private static ArchiveStream openStream(
+      Archive archive, RestorePlan plan, PartitionPlan partition) {
+    return archive.getStream(plan.source().id(), partition.partition(), partition.recoveryId());
   }
 
   /** Lists those whose plan is deleted, or has started its cluster before the kept time. */

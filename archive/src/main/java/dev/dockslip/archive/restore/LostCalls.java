@@ -9,6 +9,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +55,9 @@ public final class LostCalls {
     }
   }
 
-  /** Returns the lowest {@link CallRecordStore.Item#endTime} that can have a lost call. */
-  public static long getMinEndTime(RestorePlan plan) {
-    return plan.getCompleteTime().minus(CLOCK_MARGIN).toEpochMilli();
+  /** Returns the lowest {@link CallRecordStore.Item#endTime} with calls after {@code cutTime}. */
+  public static long getMinEndTime(Instant cutTime) {
+    return cutTime.minus(CLOCK_MARGIN).toEpochMilli();
   }
 
   /** Passes the calls that {@code plan} would store now to {@code consumer}, some repeatedly. */
@@ -124,7 +125,9 @@ public final class LostCalls {
   private void visitCalls(CallVisitor visitor) throws IOException {
     // A recovered timeline that has not caught up lacks calls of its predecessor too.
     List<CallRecordStore.Item> items =
-        source.getCallRecords().listItems(/* minTimelineId= */ 0, getMinEndTime(plan));
+        source
+            .getCallRecords()
+            .listItems(/* minTimelineId= */ 0, getMinEndTime(plan.getCompleteTime()));
     ReadAhead<List<CallRecord>> objects =
         new ReadAhead<>(
             items.size(),

@@ -244,6 +244,27 @@ final class RangeImport {
     header.recordIndexOffset = inheritance.recordIndexOffset();
     header.inheritedLetterCount = inheritance.letterCount();
     journal.countBacklog(Table.INBOX.getPrefix(), -inheritance.excessInboxBytes());
+    recordPendingRecovery(parent.time);
+  }
+
+  /**
+   * Applies a recovery that the parent's rows do not reflect. Its lost interval starts at {@code
+   * parentTime}, because the import has advanced the child's own time past the lost events.
+   */
+  private void recordPendingRecovery(long parentTime) {
+    PartitionHeader header = journal.getHeader();
+    Placement placement = host.getPlacement();
+    int previousRecoveryId = header.recoveryId;
+    header.recordRecovery(
+        Lineage.load(host.getPartitionId(), rows).getRecoveryId(placement, host.getTerm()));
+    if (header.recoveryId > previousRecoveryId) {
+      RecoveryLoss.recordInterval(
+          journal,
+          placement.getGroup(host.getPartitionId()),
+          previousRecoveryId,
+          parentTime,
+          host.getTimeMillis());
+    }
   }
 
   /**

@@ -314,6 +314,8 @@ class LostCallTest extends ArchiveScenario {
     producer = openProducer(ProducerSettings.anonymous());
     processEvent("expired", "hold");
     runFor(Duration.ofMinutes(1));
+    // Their checkpoint ends the points before the hold.
+    processLargeEvents("filler", 20);
     RestoreTarget target = markRestorePoint();
     Instant keptTime = getTrueTime().minus(UPLOAD_DURATION);
     processEvent("key", "hold");
@@ -322,6 +324,20 @@ class LostCallTest extends ArchiveScenario {
 
     assertThat(listCallObjects()).hasSize(1);
     assertThat(getArchive().getCallRecords().listChunks()).isEmpty();
+    restoreCluster(target, 3);
+    assertThat(listPausedKeys()).containsExactly("key");
+  }
+
+  @Test
+  void expiryKeepsTheRecordsOfAnEarlierPointThatStaysRestorable() throws IOException {
+    startArchivedCluster();
+    processEvent("other", "event");
+    RestoreTarget target = markRestorePoint();
+    processEvent("key", "hold");
+    runFor(Duration.ofMinutes(1));
+
+    getArchive().deleteObjects(listExpiredObjects(getTrueTime()));
+
     restoreCluster(target, 3);
     assertThat(listPausedKeys()).containsExactly("key");
   }
