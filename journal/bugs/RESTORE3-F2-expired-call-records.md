@@ -9,7 +9,7 @@ Found by a model tester. After `backup expire`, a restore to a time before the e
 That rule alone would keep an erased key's name in a quiet cluster forever: the erasure's checkpoint is the last one, and the record's object ends after it. So an object that can have been opened before a checkpointed erasure still expires by time.
 Refusing every point before the expiry's time would have ended the way around a damaged object.
 
-**What stays.** A point that precedes the expiry's time lacks the records of up to 20 s after such an erasure.
+**What stays.** A point that precedes the expiry's time lacks the records up to 20 s after such an erasure. A point before a split lacks more, if the erasure was in the child.
 
 **Cost.** Records stay as long as the log. Expiry reads one more segment per partition, and lists each ledger twice.
 
