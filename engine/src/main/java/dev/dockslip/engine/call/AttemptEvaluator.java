@@ -37,7 +37,7 @@ final class AttemptEvaluator {
     if (result instanceof AttemptResult.NotProcessed || result instanceof AttemptResult.Ambiguous) {
       attempt.call.endRepetition();
     }
-    routeOutages.recordResult(attempt.call.request, result, nowNanos);
+    routeOutages.recordResult(attempt.call, result, nowNanos);
     return evaluateResult(attempt, result, nowNanos);
   }
 

@@ -3,9 +3,9 @@ package dev.dockslip.engine.call;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.spi.AttemptResult;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells a route that is missing for all calls, as in a bad deployment of the service, from the same
@@ -15,17 +15,20 @@ final class RouteOutages {
   /** Handlers can compute names, so the least recently used ones are dropped beyond this count. */
   private static final int MAX_NAME_COUNT = 1024;
 
+  /** Even if half of a route's requests name missing resources, 1 in 256 series is this long. */
+  private static final int MIN_REFUSED_CALL_COUNT = 8;
+
   private final LinkedHashMap<String, Route> routesByName =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   /** Covers the calls whose names are computed, or too rare to show an outage. */
   private final Route service = new Route();
 
-  void recordResult(CallRequest request, AttemptResult result, long nowNanos) {
-    service.recordResult(request, result, nowNanos);
+  void recordResult(PendingCall call, AttemptResult result, long nowNanos) {
+    service.recordResult(call, result, nowNanos);
     routesByName
-        .computeIfAbsent(request.name(), _ -> new Route())
-        .recordResult(request, result, nowNanos);
+        .computeIfAbsent(call.request.name(), _ -> new Route())
+        .recordResult(call, result, nowNanos);
     if (routesByName.size() > MAX_NAME_COUNT) {
       routesByName.pollFirstEntry();
     }
@@ -42,25 +45,25 @@ final class RouteOutages {
   }
 
   private static final class Route {
-    /** The first call that has had each status of a missing route since the last success. */
-    private final Map<Integer, String> callIdsByStatus = new HashMap<>();
+    /** Calls whose first answer of a missing route has followed the last success. */
+    private final Set<String> refusedCallIds = new HashSet<>();
 
-    private boolean isStatusShared;
     private boolean hasSucceeded;
     private long successNanos;
 
-    void recordResult(CallRequest request, AttemptResult result, long nowNanos) {
+    void recordResult(PendingCall call, AttemptResult result, long nowNanos) {
       switch (result) {
         case AttemptResult.ProvisionalRefusal provisional when !provisional.isConflict() -> {
-          String callId =
-              callIdsByStatus.putIfAbsent(provisional.refusal().status(), request.callId());
-          isStatusShared |= callId != null && !callId.equals(request.callId());
+          if (hasSucceeded
+              && refusedCallIds.size() < MIN_REFUSED_CALL_COUNT
+              && call.recordRepetition(nowNanos) - successNanos >= 0) {
+            refusedCallIds.add(call.request.callId());
+          }
         }
         case AttemptResult.Definite(int status, _) when status == 0 -> {
           hasSucceeded = true;
           successNanos = nowNanos;
-          callIdsByStatus.clear();
-          isStatusShared = false;
+          refusedCallIds.clear();
         }
         // A gateway gives every other answer without a route too.
         default -> {}
@@ -68,8 +71,7 @@ final class RouteOutages {
     }
 
     boolean isMissing(Duration minDuration, long nowNanos) {
-      return hasSucceeded
-          && isStatusShared
+      return refusedCallIds.size() == MIN_REFUSED_CALL_COUNT
           && Duration.ofNanos(nowNanos - successNanos).compareTo(minDuration) >= 0;
     }
   }

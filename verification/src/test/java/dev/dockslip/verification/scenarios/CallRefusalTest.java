@@ -230,7 +230,7 @@ class CallRefusalTest extends SimulatedScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"404, 2", "308, 2", "405, 20"})
+  @CsvSource({"404, 8", "308, 8", "405, 20"})
   void routeThatIsMissingForAllCallsRefusesNone(int status, int keyCount) {
     paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
     services.responder = _ -> createResponse(200, "charged");
@@ -254,28 +254,34 @@ class CallRefusalTest extends SimulatedScenario {
     services.responder = _ -> createResponse(404, "refused");
     restartAllNodes(Duration.ofSeconds(1));
 
-    List<String> keys = submitCharges(2);
+    List<String> keys = submitCharges(8);
     runFor(Duration.ofMinutes(2));
 
     assertThat(keys).flatMap(consumer::getEmits).as("emits while the route is missing").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7})
+  void fewMissingResourcesAreRefusedWithoutAFurtherSuccess(int keyCount) {
+    assertRefusalsAfterOneSuccess(keyCount);
+  }
+
   @Test
   @ExpectedFailure(bugs = "CALL3-F1", message = "refusals of the missing resources")
-  void twoMissingResourcesAreRefusedWithoutAFurtherSuccess() {
-    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
-    services.responder =
-        attempt -> createResponse(attempt.request().equals("valid") ? 200 : 404, "refused");
-    startCluster();
+  void manyMissingResourcesAreRefusedWithoutAFurtherSuccess() {
+    assertRefusalsAfterOneSuccess(8);
+  }
+
+  @Test
+  void missingResourcesOfABatchAreRefusedIfALaterCallHasSucceeded() {
+    startWithOneValidResource();
+    List<String> keys = submitCharges(20);
+    runFor(Duration.ofSeconds(1));
+
     processEvent("other", "valid");
+    runFor(Duration.ofSeconds(70));
 
-    List<String> keys = submitCharges(2);
-    runFor(Duration.ofMinutes(3));
-
-    assertThat(keys)
-        .flatMap(consumer::getEmits)
-        .as("refusals of the missing resources")
-        .containsExactly("refused", "refused");
+    assertThat(keys).flatMap(consumer::getEmits).hasSize(20).containsOnly("refused");
   }
 
   @Test
@@ -295,7 +301,7 @@ class CallRefusalTest extends SimulatedScenario {
     processEvent("earlier", "charge");
     services.responder =
         attempt -> createResponse(attempt.request().equals("read") ? 200 : 404, "refused");
-    List<String> keys = submitCharges(2);
+    List<String> keys = submitCharges(8);
     for (int round = 0; round < 12; round++) {
       processEvent("reader", "read");
       runFor(Duration.ofSeconds(10));
@@ -309,11 +315,7 @@ class CallRefusalTest extends SimulatedScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 120})
   void missingResourcesAreRefusedOnceTheirRouteSucceeds(int silenceSeconds) {
-    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
-    services.responder =
-        attempt -> createResponse(attempt.request().equals("valid") ? 200 : 404, "refused");
-    startCluster();
-    processEvent("other", "valid");
+    startWithOneValidResource();
     List<String> keys = submitCharges(20);
     runFor(Duration.ofSeconds(silenceSeconds));
 
@@ -517,6 +519,27 @@ class CallRefusalTest extends SimulatedScenario {
     restartAllNodes(Duration.ofSeconds(1));
 
     assertEmits("key", "unknown");
+  }
+
+  private void startWithOneValidResource() {
+    paymentPolicy = ServicePolicy.DEFAULT.withMaxProcessingTime(Duration.ofSeconds(1));
+    services.responder =
+        attempt -> createResponse(attempt.request().equals("valid") ? 200 : 404, "refused");
+    startCluster();
+    processEvent("other", "valid");
+  }
+
+  private void assertRefusalsAfterOneSuccess(int keyCount) {
+    startWithOneValidResource();
+
+    List<String> keys = submitCharges(keyCount);
+    runFor(Duration.ofSeconds(70));
+
+    assertThat(keys)
+        .flatMap(consumer::getEmits)
+        .as("refusals of the missing resources")
+        .hasSize(keyCount)
+        .containsOnly("refused");
   }
 
   private List<String> submitCharges(int keyCount) {
