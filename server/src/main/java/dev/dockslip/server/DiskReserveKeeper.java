@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lets the log's reserve grow with the log, but never into {@code limits.min-free-disk}. */
+/** Lets the log's reserve grow with the log, while the disk has space to spare. */
 final class DiskReserveKeeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserveKeeper.class);
   private static final Duration INTERVAL = Duration.ofMillis(500);
@@ -25,7 +25,7 @@ final class DiskReserveKeeper {
 
   private final WriteAheadLog log;
   private final File logDirectory;
-  private final long minFreeDiskBytes;
+  private final ResourceLimits limits;
   private final EventLoop eventLoop;
   private final Executor executor;
 
@@ -36,7 +36,9 @@ final class DiskReserveKeeper {
       Executor executor) {
     this.log = log;
     logDirectory = configuration.dataDirectory().resolve("log").toFile();
-    minFreeDiskBytes = configuration.minFreeDiskBytes();
+    limits =
+        new ResourceLimits(
+            configuration.minFreeDiskBytes(), configuration.nodeSettings().maxDirtyBytes());
     this.eventLoop = eventLoop;
     this.executor = executor;
   }
@@ -55,7 +57,7 @@ final class DiskReserveKeeper {
 
   private void extendReserve(long logBytes) {
     long targetBytes = Math.min(MAX_RESERVE_BYTES, logBytes / LOG_BYTES_PER_RESERVE_BYTE);
-    long spareBytes = logDirectory.getUsableSpace() - minFreeDiskBytes;
+    long spareBytes = limits.computeSpareDiskBytes(logDirectory.getUsableSpace());
     boolean canExtend = logBytes >= MIN_LOG_BYTES && spareBytes > 0;
     try {
       if (canExtend) {

@@ -29,6 +29,14 @@ record ResourceLimits(long minFreeDiskBytes, long maxDirtyBytes) {
   }
 
   /**
+   * Returns the bytes that the log's reserve may take. It leaves {@code minFreeDiskBytes} twice,
+   * because a node with exactly that much would refuse input after its next write.
+   */
+  long computeSpareDiskBytes(long freeDiskBytes) {
+    return Math.max(0, freeDiskBytes - 2 * minFreeDiskBytes);
+  }
+
+  /**
    * Returns the memory for rows. Those that are not yet checkpointed must fit on the disk, beside
    * the copies that their checkpoints make.
    */

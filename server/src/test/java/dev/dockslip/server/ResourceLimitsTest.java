@@ -28,6 +28,13 @@ class ResourceLimitsTest {
   }
 
   @Test
+  void logReserveLeavesHeadroomAboveTheMinimumFreeSpace() {
+    assertThat(limits.computeSpareDiskBytes(GIB + 30 * MIB)).isZero();
+    assertThat(limits.computeSpareDiskBytes(2 * GIB + 30 * MIB)).isEqualTo(30 * MIB);
+    assertThat(limits.computeSpareDiskBytes(0)).isZero();
+  }
+
+  @Test
   void handlersMayUseMostOfALargeDiskReserve() {
     assertThat(new ResourceLimits(100 * GIB, GIB).listShortages(256 * MIB))
         .containsExactly(Shortage.DISK_SPACE);

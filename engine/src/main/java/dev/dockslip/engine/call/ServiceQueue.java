@@ -564,7 +564,7 @@ final class ServiceQueue {
         suspects.judgeInput(attempt.call.inputId, 0, attempt.startNanos)
             == CrashSuspects.Verdict.TRIAL;
     if (attempt.isTrial) {
-      suspects.beginTrial(attempt.call.inputId, () -> attempt.hasEnded, attempt.startNanos);
+      suspects.beginTrial(attempt.call.inputId, () -> false, attempt.startNanos);
     }
     transport.send(
         attempt.call.service,
@@ -581,10 +581,6 @@ final class ServiceQueue {
     releaseSlot(attempt);
     PendingCall call = attempt.call;
     long nowNanos = eventLoop.getNanoTime();
-    boolean wasHarmless =
-        !(result instanceof AttemptResult.Violated)
-            && attempt.delivery.get() == Attempt.Delivery.STARTED;
-    call.owner.getCrashSuspects().endRun(call.inputId, 0, attempt.isTrial, wasHarmless);
     call.hasFailedSlowly = nowNanos - attempt.startNanos > call.getTimeout().toNanos() / 2;
     if (call.hasFailedSlowly
         && attempt.priority != Priority.TIMED_OUT
@@ -709,10 +705,20 @@ final class ServiceQueue {
           });
       eventLoop.execute(
           () -> {
+            reportEndOfRun(result);
             finishAttempt(attempt, result);
             responseBudget.grantMemory(ServiceQueue.this::restartTimeout);
             startAttempts();
           });
+    }
+
+    /** A timeout is no such end, because the function may continue and then end the process. */
+    private void reportEndOfRun(AttemptResult result) {
+      boolean wasHarmless =
+          !(result instanceof AttemptResult.Violated)
+              && attempt.delivery.get() == Attempt.Delivery.STARTED;
+      PendingCall call = attempt.call;
+      call.owner.getCrashSuspects().endRun(call.inputId, 0, attempt.isTrial, wasHarmless);
     }
 
     @Override

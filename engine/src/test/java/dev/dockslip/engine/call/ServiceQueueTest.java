@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.Application;
 import dev.dockslip.api.ServiceEndpoint;
 import dev.dockslip.api.ServicePolicy;
+import dev.dockslip.engine.crash.CrashSuspects;
 import dev.dockslip.engine.invocation.CallRequest;
 import dev.dockslip.engine.replication.ClockBounds;
 import dev.dockslip.engine.scheduler.BackgroundBudget;
@@ -12,6 +13,7 @@ import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.spi.ResponseReceiver;
 import dev.dockslip.engine.spi.ServiceTransport;
 import dev.dockslip.protocol.TraceContext;
+import dev.dockslip.protocol.message.Crash;
 import dev.dockslip.protocol.message.PermitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import java.lang.ref.WeakReference;
@@ -46,6 +48,7 @@ class ServiceQueueTest {
   private final Queue<Runnable> loopTasks = new ArrayDeque<>();
   private final BackgroundBudget backgroundBudget =
       new BackgroundBudget(/* workerThreadCount= */ 2, () -> 2, /* nowNanos= */ 0);
+  private final CrashSuspects crashSuspects = new CrashSuspects();
   private final Host host = new Host();
   private final PermitIssuer issuer = new PermitIssuer("service", 0, host, 0);
   private final ResponseBudget.Pool responsePool = new ResponseBudget.Pool(64 << 20);
@@ -453,6 +456,46 @@ class ServiceQueueTest {
     assertThat(lateRenewal).isNotDone();
   }
 
+  @Test
+  void functionThatOutlivesItsTimeoutIsNotClearedOfACrash() {
+    PendingCall call = submitCall("live", false);
+    reportExit(/* nodeId= */ 2, call);
+    advanceClock(1_100);
+    assertThat(attempts).isNotEmpty();
+
+    reportExit(/* nodeId= */ 3, call);
+    advanceClock(20_000);
+
+    assertThat(attempts.getLast().callback().isTrial()).as("the last attempt is a trial").isTrue();
+  }
+
+  @Test
+  void trialOfAFunctionLastsUntilItReturns() {
+    hasLease = false;
+    for (PendingCall call : List.of(submitCall("first", false), submitCall("second", false))) {
+      reportExit(/* nodeId= */ 2, call);
+      reportExit(/* nodeId= */ 3, call);
+    }
+    hasLease = true;
+    advanceClock(20_000);
+    assertThat(attempts).as("attempts while the first function runs").hasSize(1);
+
+    attempts.getFirst().callback().accept(FAILURE);
+    advanceClock(2_000);
+
+    assertThat(attempts.stream().filter(attempt -> attempt.callback().isTrial()))
+        .extracting(Attempt::callId)
+        .containsExactlyInAnyOrder("first", "second");
+  }
+
+  private void reportExit(int nodeId, PendingCall call) {
+    var run = new Crash.Run(call.inputId, 0, /* isTrial= */ false);
+    crashSuspects.mergeCrash(
+        new Crash(
+            nodeId, /* restartTime= */ call.inputId, /* isSelfInflicted= */ true, List.of(run)),
+        host.getNanoTime());
+  }
+
   /** Leaves {@code callCount} old calls, and commits that have been slow for a second. */
   private void createBacklog(int callCount) {
     automaticAnswer = RESPONSE;
@@ -513,6 +556,7 @@ class ServiceQueueTest {
       nowMillis += 10;
       issuer.tick(host.getNanoTime());
       backgroundBudget.tick(host.getNanoTime());
+      crashSuspects.tick(host.getNanoTime());
       queue.tick();
     }
   }
@@ -575,6 +619,11 @@ class ServiceQueueTest {
     @Override
     public boolean hasLease() {
       return hasLease;
+    }
+
+    @Override
+    public CrashSuspects getCrashSuspects() {
+      return crashSuspects;
     }
 
     @Override
