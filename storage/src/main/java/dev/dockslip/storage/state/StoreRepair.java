@@ -1,8 +1,12 @@
 package dev.dockslip.storage.state;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -87,12 +91,29 @@ public final class StoreRepair {
   }
 
   /** Returns false for a mount point, and for a directory whose parent is not writable. */
-  private static boolean canRename(Path directory) throws IOException {
+  static boolean canRename(Path directory) throws IOException {
     Path parent = directory.getParent();
     return Files.notExists(directory)
         || (parent != null
             && Files.isWritable(parent)
-            && Files.getFileStore(directory).equals(Files.getFileStore(parent)));
+            && Files.getFileStore(directory).equals(Files.getFileStore(parent))
+            && isSameMount(directory, parent));
+  }
+
+  /**
+   * A bind mount can have its parent's file store. Linux refuses a rename between mounts before it
+   * looks for the source, so this check writes nothing.
+   */
+  private static boolean isSameMount(Path directory, Path parent) throws IOException {
+    String missingName = "state.missing";
+    try {
+      Files.move(directory.resolve(missingName), parent.resolve(missingName), ATOMIC_MOVE);
+    } catch (AtomicMoveNotSupportedException _) {
+      return false;
+    } catch (NoSuchFileException _) {
+      // Expected within one mount.
+    }
+    return true;
   }
 
   private Path resolveWithSuffix(String suffix) {
