@@ -29,8 +29,8 @@ record ResourceLimits(long minFreeDiskBytes, long maxDirtyBytes) {
   }
 
   /**
-   * Returns the bytes that the log's reserve may take. It leaves {@code minFreeDiskBytes} twice,
-   * because a node with exactly that much would refuse input after its next write.
+   * Returns the bytes that the log's reserve may take. It leaves twice the minimum free space,
+   * because a node with exactly the minimum would refuse input after its next write.
    */
   long computeSpareDiskBytes(long freeDiskBytes) {
     return Math.max(0, freeDiskBytes - 2 * minFreeDiskBytes);
