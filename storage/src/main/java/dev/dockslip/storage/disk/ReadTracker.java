@@ -16,6 +16,24 @@ public final class ReadTracker {
     }
   }
 
+  /** The successive reads of one thread, of which only the latest can count as blocked. */
+  public final class Sequence implements AutoCloseable {
+    private Epoch epoch = startRead();
+
+    /** Reports that a read has completed. */
+    public void recordProgress() {
+      if (!epoch.equals(current)) {
+        epoch.finishRead();
+        epoch = startRead();
+      }
+    }
+
+    @Override
+    public void close() {
+      epoch.finishRead();
+    }
+  }
+
   private volatile Epoch current = new Epoch();
   private Epoch previous = new Epoch();
 
@@ -24,6 +42,11 @@ public final class ReadTracker {
     Epoch epoch = current;
     epoch.readCount.incrementAndGet();
     return epoch;
+  }
+
+  /** Like {@link #startRead}, for an operation that reads any number of rows. Thread-safe. */
+  public Sequence startSequence() {
+    return new Sequence();
   }
 
   /** Returns false while a read runs that started before the last success. For one thread only. */

@@ -207,8 +207,8 @@ final class Generation {
     return pointRows.estimateIndexBytes();
   }
 
-  List<byte[]> listPointKeys(long position, int minCount) {
-    return database.call("list keys", _ -> pointRows.listKeys(position, minCount));
+  List<byte[]> listPointKeys(long position, int minCount, Runnable progressListener) {
+    return database.call("list keys", _ -> pointRows.listKeys(position, minCount, progressListener));
   }
 
   void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {

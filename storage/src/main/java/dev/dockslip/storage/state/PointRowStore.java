@@ -82,9 +82,9 @@ final class PointRowStore {
         .sum();
   }
 
-  /** See {@link PartitionStore#listPointKeys}. */
-  List<byte[]> listKeys(long firstPosition, int minCount) {
-    return index.listKeys(firstPosition, minCount);
+  /** See {@link PartitionStore#listPointKeys}. {@code progressListener} runs between rows. */
+  List<byte[]> listKeys(long firstPosition, int minCount, Runnable progressListener) {
+    return index.listKeys(firstPosition, minCount, progressListener);
   }
 
   /**

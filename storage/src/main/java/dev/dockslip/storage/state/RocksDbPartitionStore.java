@@ -32,11 +32,12 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     retainGeneration();
-    ReadTracker.Epoch epoch = readTracker.startRead();
-    try {
-      generation.scan(prefix, RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY), visitor);
+    try (ReadTracker.Sequence reads = readTracker.startSequence()) {
+      generation.scan(prefix, RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY), (key, value) -> {
+        reads.recordProgress();
+        return visitor.visitRow(key, value);
+      });
     } finally {
-      epoch.finishRead();
       generation.release();
     }
   }
@@ -59,11 +60,9 @@ final class RocksDbPartitionStore implements PartitionStore {
   @Override
   public List<byte[]> listPointKeys(long position, int minCount) {
     retainGeneration();
-    ReadTracker.Epoch epoch = readTracker.startRead();
-    try {
-      return generation.listPointKeys(position, minCount);
+    try (ReadTracker.Sequence reads = readTracker.startSequence()) {
+      return generation.listPointKeys(position, minCount, reads::recordProgress);
     } finally {
-      epoch.finishRead();
       generation.release();
     }
   }

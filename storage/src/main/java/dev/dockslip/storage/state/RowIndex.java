@@ -226,7 +226,7 @@ final class RowIndex {
   }
 
   /** See {@link PartitionStore#listPointKeys}. */
-  List<byte[]> listKeys(long firstPosition, int minCount) {
+  List<byte[]> listKeys(long firstPosition, int minCount, Runnable progressListener) {
     return readShared(
         () -> {
           List<RowLocation> rows = new ArrayList<>();
@@ -249,7 +249,7 @@ final class RowIndex {
                   : rows.get(minCount - 1).getPosition();
           return rows.stream()
               .takeWhile(row -> row.getPosition() <= lastPosition)
-              .map(row -> row.readRow().copyKey())
+              .map(row -> { progressListener.run(); return row.readRow().copyKey(); })
               .toList();
         });
   }

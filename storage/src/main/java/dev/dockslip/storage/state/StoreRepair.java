@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.dockslip.storage.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -108,10 +108,10 @@ public final class StoreRepair {
     String missingName = "state.missing";
     try {
       Files.move(directory.resolve(missingName), parent.resolve(missingName), ATOMIC_MOVE);
-    } catch (AtomicMoveNotSupportedException _) {
-      return false;
     } catch (NoSuchFileException _) {
       // Expected within one mount.
+    } catch (FileSystemException _) {
+      return false;
     }
     return true;
   }

@@ -17,6 +17,20 @@ class ReadTrackerTest {
   }
 
   @Test
+  void sequenceBlocksAnEpochOnlyWithoutProgress() {
+    try (ReadTracker.Sequence reads = tracker.startSequence()) {
+      for (int step = 0; step < 5; step++) {
+        assertThat(tracker.tryAdvanceEpoch()).isTrue();
+        assertThat(tracker.tryAdvanceEpoch()).isFalse();
+        reads.recordProgress();
+      }
+    }
+
+    assertThat(tracker.tryAdvanceEpoch()).isTrue();
+    assertThat(tracker.tryAdvanceEpoch()).isTrue();
+  }
+
+  @Test
   void blockedReadShowsAmongReadsThatComplete() {
     ReadTracker.Epoch blockedRead = tracker.startRead();
     assertThat(tracker.tryAdvanceEpoch()).isTrue();

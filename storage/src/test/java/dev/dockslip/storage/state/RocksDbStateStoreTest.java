@@ -83,6 +83,20 @@ final class RocksDbStateStoreTest extends StateStoreContractTest {
   }
 
   @Test
+  void scanThatAdvancesIsNoBlockedRead() {
+    PartitionStore partition = store.openPartition(0);
+    writeRows(partition, 1, Map.of("map/1", "a", "map/2", "b", "map/3", "c"));
+    List<Boolean> advances = new ArrayList<>();
+
+    partition.scan(
+        toBytes("map/"),
+        toBytes("map/"),
+        (_, _) -> advances.add(store.getReadTracker().tryAdvanceEpoch()));
+
+    assertThat(advances).containsExactly(true, true, true);
+  }
+
+  @Test
   void firstScanAfterARestartPassesFewTombstones() throws Exception {
     checkFirstScan(RowCache.MAX_TOMBSTONE_COUNT, /* awaitsCompaction= */ true);
   }
