@@ -208,7 +208,8 @@ final class Generation {
   }
 
   List<byte[]> listPointKeys(long position, int minCount, Runnable progressListener) {
-    return database.call("list keys", _ -> pointRows.listKeys(position, minCount, progressListener));
+    return database.call(
+        "list keys", _ -> pointRows.listKeys(position, minCount, progressListener));
   }
 
   void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {

@@ -33,10 +33,13 @@ final class RocksDbPartitionStore implements PartitionStore {
   public void scan(byte[] prefix, byte[] startKey, RowVisitor visitor) {
     retainGeneration();
     try (ReadTracker.Sequence reads = readTracker.startSequence()) {
-      generation.scan(prefix, RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY), (key, value) -> {
-        reads.recordProgress();
-        return visitor.visitRow(key, value);
-      });
+      generation.scan(
+          prefix,
+          RowKeys.getGreaterKey(startKey, RowKeys.FIRST_ORDERED_KEY),
+          (key, value) -> {
+            reads.recordProgress();
+            return visitor.visitRow(key, value);
+          });
     } finally {
       generation.release();
     }

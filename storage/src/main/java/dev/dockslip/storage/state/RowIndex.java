@@ -249,7 +249,11 @@ final class RowIndex {
                   : rows.get(minCount - 1).getPosition();
           return rows.stream()
               .takeWhile(row -> row.getPosition() <= lastPosition)
-              .map(row -> { progressListener.run(); return row.readRow().copyKey(); })
+              .map(
+                  row -> {
+                    progressListener.run();
+                    return row.readRow().copyKey();
+                  })
               .toList();
         });
   }
