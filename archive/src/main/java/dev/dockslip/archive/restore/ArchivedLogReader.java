@@ -7,6 +7,7 @@ import dev.dockslip.archive.SegmentRange;
 import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Terms;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,11 @@ public final class ArchivedLogReader {
     RestorePlan plan = findPlan(timelineId);
     if (plan != null) {
       for (PartitionPlan source : plan.partitions()) {
+        if (source.partition() == partition && index == source.point().entry().index() + 1) {
+          // The restore's checkpoint has this index. Null would end a scan before the source's log.
+          return new Entry(
+              index, Terms.getFirstTerm(plan.getRecoveryId()), Entry.Type.NO_OP, new byte[0]);
+        }
         if (source.partition() == partition && index <= source.point().entry().index()) {
           return plan.sourceLocation().isEmpty()
               ? readEntry(plan.source().id(), partition, source.recoveryId(), index, isInHistory)

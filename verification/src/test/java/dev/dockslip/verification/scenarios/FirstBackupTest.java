@@ -65,6 +65,41 @@ class FirstBackupTest extends ArchiveScenario {
   }
 
   @Test
+  void receiverWhoseStreamIsBehindGetsItsMessagesFromTheSendersEarlierTimeline()
+      throws IOException {
+    partitionCount = 2;
+    startCluster();
+    int receiverId = cluster.getPlacement().findPartition("key").id();
+    String sender =
+        createNames("sender", 100).stream()
+            .filter(key -> cluster.getPlacement().findPartition(key).id() != receiverId)
+            .findFirst()
+            .orElseThrow();
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          if (context.key().equals(sender)) {
+            context.send(ITEMS, "key", event);
+          }
+        };
+    processEvent(sender, "message");
+    runFor(UPLOAD_DURATION);
+    emptyDisks(cluster.getNodes().subList(0, 2));
+    recoverCluster();
+    runFor(UPLOAD_DURATION);
+    long timelineId = getArchive().findLastTimelineId();
+    destroyCluster(3);
+    keepOnlyFirstSegment(getArchive().findLastStream(timelineId, receiverId));
+
+    restoreCluster(new RestoreTarget(null, timelineId, null), 3);
+    enableCalls();
+    runFor(UPLOAD_DURATION);
+
+    assertThat(readCount(sender)).isEqualTo(1);
+    assertThat(readCount("key")).as("messages after the restore").isEqualTo(1);
+  }
+
+  @Test
   void recoveredTimelineNeedsTheChildrenOfEarlierSplits() throws IOException {
     startCluster();
     runFor(UPLOAD_DURATION);
