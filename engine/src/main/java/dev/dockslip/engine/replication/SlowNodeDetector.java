@@ -328,7 +328,8 @@ final class SlowNodeDetector {
 
   /**
    * After a hold, the partitions return one after another. That pauses while this node does not
-   * keep up with those that it has, unless its peers are no better off.
+   * keep up with those that it has, unless its own load is the cause and its peers are no better
+   * off.
    */
   private void updateReturn(List<SpeedReport> peers, long nowNanos) {
     boolean isStarvedAlone = isStarved() && haveHalf(peers, report -> !report.isStarved());
@@ -339,7 +340,7 @@ final class SlowNodeDetector {
                 ? (isLoopLate && isLeading())
                     || isOverloaded()
                     || host.replicas.values().stream().anyMatch(PartitionReplica::hasApplyBacklog)
-                : isOverloaded() && haveHalf(peers, SpeedReport::hasCapacity));
+                : isOverloaded() && (isStarved() || haveHalf(peers, SpeedReport::hasCapacity)));
   }
 
   private void sampleDelays(long nowNanos) {

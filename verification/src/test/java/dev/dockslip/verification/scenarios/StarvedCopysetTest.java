@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.replication.CpuSample;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,20 @@ class StarvedCopysetTest extends LoadScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "J11", message = "latency after 30 s")
+  void backlogOfThreeStarvedNodesEndsWithinThirtySeconds() {
+    Load load = startLoad();
+
+    listReplicas()
+        .forEach(node -> limitCapacity(node, /* capacityPerSecond= */ 80, new CpuSample(0, 50)));
+    runFor(Duration.ofSeconds(30));
+    load.maxLatency = Duration.ZERO;
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(load.maxLatency).as("latency after 30 s").isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
   void nothingMovesIfTheOtherCopysetIsSaturatedToo() {
     startLoad();
     Placement placement = cluster.findNewestPlacement();
@@ -59,6 +75,29 @@ class StarvedCopysetTest extends LoadScenario {
     runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.findNewestPlacement()).isEqualTo(placement);
+  }
+
+  @Test
+  void starvedNodeThatDoesNotKeepUpStopsTakingPartitionsFromAnOverloadedPeer() {
+    foundingNodeCount = 3;
+    partitionCount = 12;
+    startLoad();
+    SimulatedNode peer = cluster.getNodes().getFirst();
+    List<SimulatedNode> starvedNodes = cluster.getNodes().subList(1, 3);
+    starvedNodes.forEach(
+        node -> limitCapacity(node, /* capacityPerSecond= */ 20, new CpuSample(0, 80)));
+    waitUntil("the peer leads all partitions", () -> countLedPartitions(peer) == partitionCount);
+
+    limitCapacity(peer, /* capacityPerSecond= */ 95, new CpuSample(10, 30));
+    waitUntil("a hold has ended", () -> countLedPartitions(peer) < partitionCount);
+    runFor(Duration.ofSeconds(15));
+
+    // The second partition can return before the first has reported delayed commits.
+    assertThat(starvedNodes).extracting(this::countLedPartitions).allMatch(count -> count <= 2);
+  }
+
+  private long countLedPartitions(SimulatedNode node) {
+    return IntStream.range(0, partitionCount).filter(id -> node.getLeadingTerm(id) > 0).count();
   }
 
   private List<SimulatedNode> listReplicas() {
