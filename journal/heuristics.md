@@ -51,22 +51,24 @@ partition, so one with a hot key sheds the others.
 
 ## Slow nodes
 
-Each node compares itself with the nodes that share its partitions. It acts only if most of them are
-not overloaded, so a fault or a load that all share moves nothing. It logs a warning with the cause.
+Each node compares itself with the nodes that share its partitions, except those that are silent or decline partitions themselves. A fault or a load that
+all share moves nothing. If fewer than a majority of its peers can take over, they need 40% idle time. It logs a warning with the cause.
+
+A node is *starved* while a hypervisor or other processes take a quarter of its CPU time, or its event loop is 40 ms late.
 
 | for over a second, the node has | and its peers have | result |
 | --- | --- | --- |
-| Log syncs that take 100 ms, or an event loop that is 40 ms late, as under a CPU quota | a third of that delay at most | It hands over all partitions |
-| Links that queue for 40 ms, and carry less than a link has carried without a delay | a third of that delay at most | It hands over all partitions. If no follower is in sync, it steps down, which is a [failover](../docs/cluster.md#failover) |
-| Input that waits, on Linux | 20% more of their CPU time idle. Time that a hypervisor withholds is not idle | It hands over a quarter of its partitions every 0.75 s while input waits, and keeps the busiest unless a quarter of its time is withheld |
+| Log syncs that take 100 ms, or an event loop that is 40 ms late, as under a CPU quota. During a partition's copy, 500 ms | a third of that delay at most | It hands over all partitions |
+| Links that queue for 40 ms, and carry less than a link has carried without a delay, or than a quarter of a probe's result | a third of that delay at most | It hands over all partitions. If no follower is in sync, it steps down, which is a [failover](../docs/cluster.md#failover) |
+| Input that waits, on Linux | 20% more of their CPU time idle, and are not starved. Time that a hypervisor or a CPU limit withholds is not idle | It hands over a quarter of its partitions every 0.75 s while input waits, and keeps the busiest unless it is starved |
 
 The node keeps replicating, and leads again after a total of 10 s in which the cause is absent, or most peers share its delay. `dockslip_slow_hold_seconds` shows what remains. That time grows fourfold, up
-to 10 minutes, if the cause returns within a minute. It also leads again if its peers are overloaded, without idle CPUs, for
-10 s, or half of them are unreachable. A hypervisor that withholds a quarter of its CPU time, unlike that of most peers, also counts as
-the cause. A slow node keeps a partition whose only successors are slow or saturated too.
+to 10 minutes, if the cause returns within a minute. It also leads again if its peers are unreachable, or overloaded without idle CPUs for
+10 s, or for 1.5 s once the cause is absent. A quarter of its CPU time being taken, unlike that of half its peers, also counts as
+the cause. Its partitions return over 6 s, and only while it keeps up. A slow node keeps a partition whose only successors are slow or saturated too.
 
-Links that have never carried more, in a cluster whose other nodes are idle, look like a large transfer.
-The first rule below then applies.
+Links that have never carried more, and have over a fifth of the bandwidth between the peers, look like a large transfer.
+The rule below then applies.
 
 While heartbeats queue behind transfers whose bytes keep arriving, there is no election for 10 s. That limit doubles whenever the next leader exceeds it too.
 A replaced leader gets its groups back after a minute.

@@ -13,5 +13,7 @@
 **Cost.** Partitions return over 6 s, also after a replay. A move beside a silent node can leave two replicas in one zone until that zone answers again.
 Sampling the CPU limit takes 0.25% of a core.
 
+**Open.** Three starved nodes of one copyset keep their backlog for at least a minute, which `StarvedCopysetTest` shows as an expected failure.
+
 **Tests.** In `SlowNodeTest`: `starvedNodeShedsToItsIdlePeerWhileTheThirdNodeIsDown`, `slowNodeHandsOverWhileTheThirdNodeIsDown`, `twoStarvedNodesShedToTheThird`,
 `twoThrottledNodesHandOverToTheThird` and `partitionsReturnOneAtATimeWhileTheNodeKeepsUp`. Also `SlowLinkTest.leaderThatExceededTheQueueingLimitGetsItsPartitionsBackOneAtATime`, `StarvedCopysetTest` and `IdleCpuSamplerTest`.

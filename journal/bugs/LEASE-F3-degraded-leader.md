@@ -28,4 +28,5 @@ A constant stream at twice the leader's rate was rejected without being built: w
 **Test.** `leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers`, which was an expected failure. It was not repeated on real links.
 
 **What remains.** A leader whose links have over a fifth of the others' bandwidth, and none of which has carried more, is still replaced only after 10 s.
+`leaderWithAQuarterOfItsPeersBandwidthIsReplacedWithinTheDeadlineOfTimers` shows that, as an expected failure.
 A shaper that allows bursts of megabytes makes the probe overestimate, so a large transfer on equally shaped links can cause an election.

@@ -2,6 +2,7 @@ package dev.dockslip.engine.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -98,6 +99,21 @@ final class SlowLinkTest extends ClusterScenario {
   @Test
   void leaderWhoseLinksAreAlwaysBusyIsReplacedWithinTheDeadlineOfTimers() {
     startCluster(3, 1);
+    setBandwidth(getNode(1), 2_000);
+
+    for (int count = 0; count < 5; count++) {
+      proposeCommand(getNode(1), 950_000);
+      clock.runFor(1_000);
+    }
+
+    assertThat(hasSuccessor()).as("another node leads").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "LEASE-F3", message = "another node leads")
+  void leaderWithAQuarterOfItsPeersBandwidthIsReplacedWithinTheDeadlineOfTimers() {
+    startCluster(3, 1);
+    nodes.forEach(node -> setBandwidth(node, 500));
     setBandwidth(getNode(1), 2_000);
 
     for (int count = 0; count < 5; count++) {
