@@ -10,6 +10,7 @@ import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.client.ClientSettings;
 import dev.dockslip.client.DockslipClient;
 import dev.dockslip.engine.NodeSettings;
+import dev.dockslip.engine.archive.ArchivedEntry;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.engine.split.ImportProgress;
 import dev.dockslip.protocol.Placement;
@@ -175,21 +176,40 @@ public final class RestoreSimulation {
   }
 
   /** Loses a majority, and then all nodes while the recovered timeline uploads its old entries. */
-  private void recoverUntilDisaster() throws TimeoutException {
+  private void recoverUntilDisaster() throws TimeoutException, IOException {
     waitUntilArchived();
     for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
       node.replaceStorage(NodeStorage.createEmpty(simulator));
       node.start();
     }
     long deadlineNanos = waiter.computeDeadlineNanos();
+    Response.RecoveryPlan plan;
     do {
       waiter.checkDeadline(deadlineNanos, "the recovery is applied");
       simulator.runFor(POLL_INTERVAL);
-    } while (!new SimulatedOperator(cluster).recover().applied());
+      plan = new SimulatedOperator(cluster).recover();
+      if (!plan.applied() && isBehindArchive(plan)) {
+        simulator.incrementCounter("restore.survivors_behind_archive");
+        destroyNodes();
+        return;
+      }
+    } while (!plan.applied());
     waiter.waitUntil("the recovered timeline has segments", this::hasSegmentsOfLastTimeline);
     simulator.runFor(Duration.ofNanos(simulator.drawNanos(0.1, 1_000)));
     simulator.incrementCounter("restore.losses_after_recovery");
     destroyNodes();
+  }
+
+  /** The lost nodes can have uploaded an entry that the survivor lacks, which needs a restore. */
+  private boolean isBehindArchive(Response.RecoveryPlan plan) throws IOException {
+    for (Response.PartitionRecovery partition : plan.partitions()) {
+      if (partition.newerArchiveTime() != 0) {
+        ArchivedEntry last =
+            openArchive().findLastEntry(openArchive().findLastTimelineId(), partition.partition());
+        return last != null && last.index() > partition.lastIndex();
+      }
+    }
+    return false;
   }
 
   private boolean hasSegmentsOfLastTimeline() {
