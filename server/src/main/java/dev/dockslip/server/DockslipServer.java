@@ -185,10 +185,18 @@ public final class DockslipServer implements AutoCloseable {
    * Hands over what the node leads, and stops it. Whatever it has acknowledged is already durable.
    */
   @Override
-  public synchronized void close() {
+  public void close() {
+    shutdownStart.complete(null);
+    closeAfterExit();
+  }
+
+  /**
+   * Like {@link #close}, after the application has called {@code exit}. That may have been the
+   * candidate of a deployment, so its check is not passed on to another node.
+   */
+  public synchronized void closeAfterExit() {
     runningInputs.recordCause(RunningInputs.Cause.UNRELATED);
     isClosing = true;
-    shutdownStart.complete(null);
     while (!closeActions.isEmpty()) {
       try {
         closeActions.pop().close();

@@ -59,13 +59,12 @@ final class NodeCommands {
       Application application =
           configuration.application().loadApplication(ApplicationClassLoader.createForClassPath());
       DockslipServer server = DockslipServer.start(configuration, application);
-      Runnable shutdown =
+      TerminationSignals.runBeforeExit(
           () -> {
             server.close();
             AsyncStandardError.awaitDrained();
-          };
-      TerminationSignals.runBeforeExit(shutdown);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> handleExit(shutdown), "shutdown"));
+          });
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> handleExit(server), "shutdown"));
       ThrashingDetector.startThread(Server::haltForExhaustedHeap);
       AotCacheBuilder.startIfRequested();
       printResult("Started the node of " + configurationFile);
@@ -102,11 +101,12 @@ final class NodeCommands {
      * After a signal, the node is closed already. Otherwise a run may have called {@code exit} from
      * generated code, and a handover would pass its input on to every other node.
      */
-    private static void handleExit(Runnable shutdown) {
+    private static void handleExit(DockslipServer server) {
       RunningInputs inputs = RunningInputs.getLatestOpened();
       inputs.recordCause(RunningInputs.Cause.SELF_INFLICTED);
       if (!inputs.hasRun()) {
-        shutdown.run();
+        server.closeAfterExit();
+        AsyncStandardError.awaitDrained();
       }
     }
 

@@ -118,6 +118,7 @@ class DeployCommandTest {
       assertReplies("", "{\"count\":5}");
       runCommand("deploy", "rollback").expectError("no previous version");
       checkReplayContinuesOnAnotherNode();
+      checkExitEndsOnlyOneNode();
 
       runCommand("deploy", second, "--accept-differences").expectSuccess();
       waitUntilStatusShows(secondVersion);
@@ -186,6 +187,36 @@ class DeployCommandTest {
     cluster.getNode(1).stop();
 
     deployment.join().expectError("differs in its state", "--accept-differences");
+    cluster.getNode(1).start();
+    cluster.awaitReady(TIMEOUT);
+  }
+
+  /** The node cannot intercept the exit of a class that has its own loader. */
+  private void checkExitEndsOnlyOneNode() throws IOException {
+    Path plugin =
+        new TestJar(directory.resolve("plugin.jar"))
+            .addSource("Plugin", "public class Plugin { static { System.exit(3); } }")
+            .writeFile();
+    String update =
+        """
+        switch (count) {
+          default -> {
+            try {
+              java.net.URL[] urls = {java.net.URI.create("%s").toURL()};
+              Class.forName("Plugin", true, new java.net.URLClassLoader(urls));
+            } catch (java.io.IOException | ClassNotFoundException exception) {
+              throw new IllegalStateException(exception);
+            }
+            yield old;
+          }
+        }"""
+            .formatted(plugin.toUri());
+
+    CommandResult deployment = runCommand("deploy", buildJar("exiting", "", "url", update));
+
+    assertThat(deployment.errorOutput()).doesNotContain("Repeating on another node");
+    deployment.expectError("on node 1");
+    waitUntil("node 1 has exited", () -> !cluster.getNode(1).isAlive());
     cluster.getNode(1).start();
     cluster.awaitReady(TIMEOUT);
   }
