@@ -364,12 +364,14 @@ final class PartitionSender implements Route.Observer {
    */
   private boolean isBehindOtherPartitions(PendingInput input, long nowNanos) {
     long timeoutNanos = session.getSettings().deliveryTimeout().toNanos();
-    ProducerSession.Acceptance acceptance = session.getLastAcceptance();
     return inFlightCount > 0
-        && acceptance != null
-        && nowNanos - acceptance.timeNanos() < timeoutNanos
-        && (acceptance.sendTimeNanos() - input.getQueueTimeNanos() < timeoutNanos
-            || acceptance.sendTimeNanos() - lastProgressNanos < timeoutNanos);
+        && session
+            .listLastAcceptances()
+            .filter(acceptance -> nowNanos - acceptance.timeNanos() < timeoutNanos)
+            .anyMatch(
+                acceptance ->
+                    acceptance.sendTimeNanos() - input.getQueueTimeNanos() < timeoutNanos
+                        || acceptance.sendTimeNanos() - lastProgressNanos < timeoutNanos);
   }
 
   private boolean isNextInputRepeat() {
@@ -464,7 +466,7 @@ final class PartitionSender implements Route.Observer {
           if (session.getSettings().restartsTimeoutOnProgress()
               && response instanceof Response.Produced
               && !batch.isQuery()) {
-            session.recordAcceptance(sendTimeNanos);
+            session.recordAcceptance(route.getLeaderId(), sendTimeNanos);
           }
           handleResponse(batch, request, previousAccepted, response);
         });

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,10 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final SourceTimes sourceTimes = new SourceTimes();
+
+  /** A node's connection delays only its own batches, so each node has an entry. */
+  private final Map<Integer, Acceptance> lastAcceptanceByNodeId = new LinkedHashMap<>();
+
   private long settledPosition;
 
   /** The highest settled position that the cluster is known to have. */
@@ -48,7 +53,6 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
   private PositionToken token;
   private boolean hasLoggedUsedPosition;
   private long lastBroadcastTimeNanos;
-  private @Nullable Acceptance lastAcceptance;
   private boolean closing;
   private @Nullable DockslipException failure;
 
@@ -248,14 +252,15 @@ final class ProducerSession implements ClientLoop.Activity, Router.NodeObserver 
     report.addSourceTime(sourceTimes.findEarliestTime(Math.min(oldestPosition, nextPosition)));
   }
 
-  /** Records that a partition has accepted a batch that was sent at {@code sendTimeNanos}. */
-  void recordAcceptance(long sendTimeNanos) {
-    lastAcceptance = new Acceptance(sendTimeNanos, router.getLoop().getNanoTime());
+  /** Records that {@code nodeId} has accepted a batch that was sent at {@code sendTimeNanos}. */
+  void recordAcceptance(int nodeId, long sendTimeNanos) {
+    lastAcceptanceByNodeId.put(
+        nodeId, new Acceptance(sendTimeNanos, router.getLoop().getNanoTime()));
   }
 
-  /** Returns the latest of {@link #recordAcceptance}, or null. */
-  @Nullable Acceptance getLastAcceptance() {
-    return lastAcceptance;
+  /** Returns each node's latest of {@link #recordAcceptance}. */
+  Stream<Acceptance> listLastAcceptances() {
+    return lastAcceptanceByNodeId.values().stream();
   }
 
   /** Called by a sender after it has completed inputs. */

@@ -70,6 +70,28 @@ class SlowClientLinkTest extends SimulatedScenario {
         .isSubsetOf(Outcome.Status.PROCESSED, Outcome.Status.ACCEPTED);
   }
 
+  @Test
+  void bulkLoadDoesNotTimeOutBecauseAnotherNodeAcceptsLaterBatches() {
+    eventHandler = (_, _) -> {};
+    startCluster();
+    Producer sender = openBulkProducer();
+    cluster.getNetwork().limitLinkBandwidth(CLIENT_HOST, findLeader().getHost(), BYTES_PER_SECOND);
+
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (String key : createNames("key-", 120)) {
+      outcomes.add(
+          sender.trySubmit(Submission.of(ITEMS, key, createRandomText(15_000))).orElseThrow());
+    }
+    for (String key : createNames("later-", 200)) {
+      runFor(Duration.ofMillis(200));
+      sender.trySubmit(Submission.of(ITEMS, key, "event")).ifPresent(outcomes::add);
+    }
+
+    assertThat(outcomes)
+        .map(outcome -> awaitResult(outcome).status())
+        .isSubsetOf(Outcome.Status.PROCESSED, Outcome.Status.ACCEPTED);
+  }
+
   private Producer openBulkProducer() {
     return openProducer(
         ProducerSettings.named("bulk")
