@@ -87,6 +87,9 @@ final class HostContext {
   boolean isDiskSpaceLow;
   boolean isCertificateExpired;
 
+  /** When the node noticed that, while {@link #isCertificateExpired}. */
+  long certificateExpiryNanos;
+
   /** While set, the node receives no snapshot. */
   boolean isDiskReserveExhausted;
 

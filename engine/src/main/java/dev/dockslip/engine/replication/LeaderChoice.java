@@ -26,6 +26,12 @@ final class LeaderChoice {
   /** Half a second, in which a stalled leader may still commit the results of its calls. */
   private static final int MAX_STALLED_PREPARATION_TICKS = 10;
 
+  /**
+   * How long a leader with an expired certificate waits for its followers to report theirs. Those
+   * of one setup expire together, and the last node to notice would get every partition.
+   */
+  private static final long EXPIRY_HANDOVER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final HostContext host;
   private final int group;
   private final RaftNode raft;
@@ -115,8 +121,15 @@ final class LeaderChoice {
   private boolean cannotServe(ReplicaListener stateMachine) {
     return host.isHandingOver
         || host.isDiskSpaceLow
-        || host.isCertificateExpired
+        || isUnreachableForNewClients()
         || isStalled(stateMachine);
+  }
+
+  private boolean isUnreachableForNewClients() {
+    return host.isCertificateExpired
+        && (!raft.isLeader()
+            || host.loop.getNanoTime() - host.certificateExpiryNanos
+                >= EXPIRY_HANDOVER_DELAY_NANOS);
   }
 
   private boolean isStalled(ReplicaListener stateMachine) {

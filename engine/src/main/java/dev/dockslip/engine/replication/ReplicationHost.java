@@ -221,6 +221,9 @@ public final class ReplicationHost {
 
   /** Like {@link #setDiskSpaceLow}, because no client can open a connection to this node. */
   public void setCertificateExpired(boolean isExpired) {
+    if (!host.isCertificateExpired) {
+      host.certificateExpiryNanos = host.loop.getNanoTime();
+    }
     host.isCertificateExpired = isExpired;
   }
 

@@ -384,6 +384,12 @@ public final class SimulatedNode {
     }
   }
 
+  /** Tells the running process that its certificate has expired. */
+  public void expireCertificate() {
+    ReplicationHost host = requireNonNull(node).getReplication();
+    requireNonNull(process).execute(() -> host.setCertificateExpired(true));
+  }
+
   /** See {@link StallDetector#sampleStalls}. */
   public List<String> sampleStalls() {
     return requireNonNull(node).getReplication().getStallDetector().sampleStalls();
