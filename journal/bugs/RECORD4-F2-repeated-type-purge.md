@@ -4,16 +4,16 @@
 
 **Cause.** Unlike the other bulk deletions, this one had no bound in its page token.
 
-**Fix.** The token has the record index of the first request. A key that was created later ends the purge with `CONFLICT`, unless a late message has only paused it. The first version required such a key to have state, and a second
-tester lost 10 paused keys and 10 dead letters to that (QUEUE2-F2).
+**Fix.** The token has the record index and the last dead letter of the first request. A key that was created later ends the purge with `CONFLICT`, and later dead letters stay.
+Two earlier versions made an exception for a key that a late message had paused. The first took every key without state for such a key (QUEUE2-F2), and the second is [CONN5-F4](CONN5-F4-later-keys-of-a-purged-type.md).
 
 | option | why not |
 | --- | --- |
 | The deployment's sequence as the bound | It does not change if the nodes restart with another configured jar |
 | Refuse any key with a later record | A removed type's timers still pause their keys, which is a record, so a long purge would fail |
-| Refuse every later key | A message that is still on its way at the first request would fail the purge |
+| Delete a later key that only has messages | They may have been sent while the type was deployed again |
 | Skip the later keys | The purge would report success, and leave keys of the type |
 
 **Test.** `ClusterOperationsTest.repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince`.
 
-**Limit.** A key that existed at the first request, and that an interrupted purge has left, is deleted with whatever it has gained since. So is a later key without state that a message has paused.
+**Limit.** A key that existed at the first request, that the purge has not reached, and that has an input waiting or paused, is deleted with whatever it has gained since.

@@ -44,11 +44,23 @@ final class PagedPurge {
       Router router, CommandCondition condition, List<Integer> partitions, RequestFactory factory) {
     PagedPurge purge = new PagedPurge(router, condition, partitions, factory);
     return switch (condition.getMode()) {
-      case READ_ONLY -> purge.readBounds(partitions).thenApply(read -> 0L);
+      case READ_ONLY -> purge.readFinalBounds(partitions).thenApply(read -> 0L);
       case APPLY_ONLY -> purge.deletePages(partitions);
       case READ_AND_APPLY ->
-          purge.readBounds(partitions).thenCompose(read -> purge.deletePages(partitions));
+          purge.readFinalBounds(partitions).thenCompose(read -> purge.deletePages(partitions));
     };
+  }
+
+  /**
+   * A partition answers the first request of a key type's purge once its messages have arrived.
+   * They may create keys behind another partition's bound, so all bounds are then read again.
+   */
+  private CompletableFuture<Void> readFinalBounds(List<Integer> partitions) {
+    return factory.createRequest(0, FIRST_PAGE_TOKEN) instanceof Request.PurgeKeyType
+        ? new PagedPurge(router, condition, partitions, factory)
+            .readBounds(partitions)
+            .thenCompose(delivered -> readBounds(partitions))
+        : readBounds(partitions);
   }
 
   private CompletableFuture<Void> readBounds(List<Integer> partitions) {

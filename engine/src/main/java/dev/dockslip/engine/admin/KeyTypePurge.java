@@ -2,11 +2,10 @@ package dev.dockslip.engine.admin;
 
 import dev.dockslip.engine.call.Calls;
 import dev.dockslip.engine.call.StoredCall;
-import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.invocation.Invocation;
 import dev.dockslip.engine.invocation.Quarantine;
-import dev.dockslip.engine.invocation.Trigger;
 import dev.dockslip.engine.journal.KeyId;
+import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
@@ -30,9 +29,9 @@ public final class KeyTypePurge {
     DELETE_KEYS,
     DELETE_DEAD_LETTERS;
 
-    /** {@code bound} is a record index, or in the last phase that of the dead letters. */
-    PurgeCursor createCursor(long bound) {
-      return PurgeCursor.create(bound, PHASES.indexOf(this));
+    /** Returns the start of this phase, with the bounds of {@code cursor}. */
+    PurgeCursor createCursor(PurgeCursor cursor) {
+      return cursor.withState(PHASES.indexOf(this));
     }
   }
 
@@ -71,7 +70,13 @@ public final class KeyTypePurge {
   @Nullable PurgeCursor purgeKeyType(String keyType, @Nullable PurgeCursor cursor, PurgePage page) {
     RequestException.validate(() -> Limits.checkKey("keyType", keyType));
     if (cursor == null) {
-      return Phase.STOP_CALLS.createCursor(context.journal().estimateOpenIndex());
+      // On an idle partition, a later key would otherwise get the index of the bound.
+      context.journal().markHeaderDirty();
+      return new PurgeCursor(
+          context.journal().estimateOpenIndex(),
+          PHASES.indexOf(Phase.STOP_CALLS),
+          RowWriter.EMPTY_VALUE,
+          deadLetters.createPurgeCursor().bound());
     }
     if (cursor.state() < 0 || cursor.state() >= PHASES.size()) {
       throw new RequestException(
@@ -106,7 +111,7 @@ public final class KeyTypePurge {
       return cursor;
     }
     return slice.nextPosition() == null
-        ? nextPhase.createCursor(cursor.bound())
+        ? nextPhase.createCursor(cursor)
         : cursor.withPosition(slice.nextPosition());
   }
 
@@ -121,15 +126,18 @@ public final class KeyTypePurge {
       checkNotCreatedSince(keyId, cursor);
       if (calls.queries().hasQueuedCall(keyId)) {
         // Since the first phases, a leader whose version has the type has run the key.
-        return Phase.STOP_CALLS.createCursor(cursor.bound());
+        return Phase.STOP_CALLS.createCursor(cursor);
       }
+      checkNotInvokedSince(keyId, cursor);
       if (page.isFull() || !deleteKey(keyId, page)) {
         return cursor;
       }
     }
 
     return rowKeys.nextPosition() == 0
-        ? Phase.DELETE_DEAD_LETTERS.createCursor(deadLetters.createPurgeCursor().bound())
+        ? PurgeCursor.create(
+            Math.min(cursor.letterBound(), deadLetters.createPurgeCursor().bound()),
+            PHASES.indexOf(Phase.DELETE_DEAD_LETTERS))
         : cursor.withPosition(
             new ByteWriter()
                 .writeInt(0)
@@ -138,26 +146,27 @@ public final class KeyTypePurge {
                 .toByteArray());
   }
 
-  /** Without its type, only a late message can create a key, which it pauses without data. */
   private void checkNotCreatedSince(KeyId keyId, PurgeCursor cursor) {
-    KeyRow row = keys.load(keyId);
-    if (row.firstRecordIndex > cursor.bound() && !(row.data.isEmpty() && hasOnlyMessages(row))) {
-      throw new RequestException(
-          ErrorCode.CONFLICT,
-          "key %s was created after the purge had started, by a version that has its type; start a new purge"
-              .formatted(keyId));
+    if (keys.load(keyId).firstRecordIndex > cursor.bound()) {
+      throw createConflict(keyId, "was created");
     }
   }
 
-  private boolean hasOnlyMessages(KeyRow row) {
-    return row.hasOpenInvocation
-        && isMessage(keys.getOpenInvocation(row))
-        && (row.getInboxSize() == 0 || isMessage(keys.getInboxHead(row).invocation()));
+  /** Without its type, a key can get further records, but cannot complete an invocation. */
+  private void checkNotInvokedSince(KeyId keyId, PurgeCursor cursor) {
+    KeyRow row = keys.load(keyId);
+    if (row.lastRecordIndex > cursor.bound()
+        && !row.hasOpenInvocation
+        && row.getInboxSize() == 0
+        && row.expiredCallCount == 0) {
+      throw createConflict(keyId, "completed an invocation");
+    }
   }
 
-  private static boolean isMessage(Invocation invocation) {
-    return invocation.trigger() instanceof Trigger.Event event
-        && ProducerRow.isOutboxId(event.producerId());
+  private static RequestException createConflict(KeyId keyId, String change) {
+    return new RequestException(
+        ErrorCode.CONFLICT,
+        "key %s %s after the purge had started; start a new purge".formatted(keyId, change));
   }
 
   /**

@@ -53,6 +53,7 @@ public final class KeyRow {
 
   /**
    * No record of the key's journal has a lower {@link #lastRecordIndex}; those of a deleted key do.
+   * Until the key has a record, it is the index of the entry that created the row.
    */
   public long firstRecordIndex;
 

@@ -126,8 +126,12 @@ public final class KeyStore {
       journal.delete(row.id.getRowKey());
       lastSavedRow = null;
     } else {
+      boolean isNew = row.stored.getLength() == 0;
+      if (isNew && row.lastRecordIndex == 0) {
+        row.firstRecordIndex = journal.estimateOpenIndex();
+      }
       SectionedRow encoded = row.encode(scratch.clear());
-      if (row.stored.getLength() == 0) {
+      if (isNew) {
         journal.put(row.id.getRowKey(), encoded.bytes());
       } else {
         journal.patch(row.id.getRowKey(), row.stored, encoded, Integer.MAX_VALUE);

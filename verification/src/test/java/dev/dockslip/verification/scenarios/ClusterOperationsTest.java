@@ -458,26 +458,11 @@ class ClusterOperationsTest extends SimulatedScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"event", "reject"})
+  @ValueSource(strings = {"event", "reject", "throw"})
   void repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince(String laterEvent) {
-    application.addKeyType(
-        PARCELS,
-        (context, event) -> {
-          if (event.equals("reject")) {
-            throw new TerminalException(event);
-          }
-          countAndEmit(context, event);
-        });
-    startCluster();
-    Application withParcels = application.build();
-    awaitResult(producer.trySubmit(Submission.of(PARCELS, "old", "event")).orElseThrow());
-    deployWithoutParcels();
-    Request first = new Request.PurgeKeyType(0, "parcel", new byte[0]);
-    byte[] pageToken =
-        connectToLeader().exchangeRequest(first, Response.Purged.class).nextPageToken();
-    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Purged.class);
-    deployVersion(withParcels);
-    awaitResult(producer.trySubmit(Submission.of(PARCELS, "new", laterEvent)).orElseThrow());
+    byte[] pageToken = purgeParcelsAndRestoreTheirType();
+    var _ = producer.trySubmit(Submission.of(PARCELS, "new", laterEvent)).orElseThrow();
+    runFor(Duration.ofSeconds(1));
     deployWithoutParcels();
 
     Response repeated = continuePurge(pageToken);
@@ -486,6 +471,80 @@ class ClusterOperationsTest extends SimulatedScenario {
         .as("keys that a new purge deletes")
         .isEqualTo(1);
     assertThat(((Response.Failure) repeated).message()).contains("start a new purge");
+  }
+
+  @Test
+  void repeatedPurgeOfAKeyTypeSparesAKeyThatALaterMessageHasCreated() {
+    eventHandler = (context, event) -> context.send(PARCELS, "new", event);
+    byte[] pageToken = purgeParcelsAndRestoreTheirType();
+    processEvents(List.of("sender"), "throw");
+    runFor(Duration.ofSeconds(1));
+    deployWithoutParcels();
+
+    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Failure.class);
+
+    assertThat(awaitResult(client.getAdmin().purgeKeyType("parcel"))).isEqualTo(1);
+  }
+
+  @Test
+  void delayedPurgeOfAKeyTypeSparesAKeyThatHasRunSince() {
+    application.addKeyType(PARCELS, SimulatedScenario::countAndEmit);
+    startCluster();
+    Application withParcels = application.build();
+    Submission event = Submission.of(PARCELS, "old", "event");
+    awaitResult(producer.trySubmit(event).orElseThrow());
+    byte[] pageToken = removeParcelsAndStartPurge();
+    deployVersion(withParcels);
+    awaitResult(producer.trySubmit(event).orElseThrow());
+    deployWithoutParcels();
+
+    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Failure.class);
+
+    assertThat(awaitResult(client.getAdmin().purgeKeyType("parcel"))).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedPurgeOfAKeyTypeSparesALaterDeadLetterWithoutAKey() {
+    byte[] pageToken = purgeParcelsAndRestoreTheirType();
+    for (String event : List.of("reject", "delete")) {
+      awaitResult(producer.trySubmit(Submission.of(PARCELS, "new", event)).orElseThrow());
+    }
+    deployWithoutParcels();
+
+    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Purged.class);
+
+    assertThat(awaitResult(client.getAdmin().listDeadLetters(10)))
+        .map(Response.FailedInvocation::key)
+        .containsExactly("new");
+  }
+
+  /** Starts the cluster, and returns the token of the purge's second request. */
+  private byte[] purgeParcelsAndRestoreTheirType() {
+    application.addKeyType(
+        PARCELS,
+        (context, event) -> {
+          switch (event) {
+            case "reject" -> throw new TerminalException(event);
+            case "throw" -> throw new IllegalStateException(event);
+            case "delete" -> context.deleteKey();
+            default -> countAndEmit(context, event);
+          }
+        });
+    startCluster();
+    Application withParcels = application.build();
+    for (String event : List.of("event", "reject")) {
+      awaitResult(producer.trySubmit(Submission.of(PARCELS, "old", event)).orElseThrow());
+    }
+    byte[] pageToken = removeParcelsAndStartPurge();
+    assertThat(continuePurge(pageToken)).isInstanceOf(Response.Purged.class);
+    deployVersion(withParcels);
+    return pageToken;
+  }
+
+  private byte[] removeParcelsAndStartPurge() {
+    deployWithoutParcels();
+    Request first = new Request.PurgeKeyType(0, "parcel", new byte[0]);
+    return connectToLeader().exchangeRequest(first, Response.Purged.class).nextPageToken();
   }
 
   /** Returns the last page, or a refusal. */
