@@ -39,6 +39,9 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
    */
   private static final Duration FINAL_ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMinutes(5);
 
+  /** Starts the name of an instance that holds some partitions, and takes no share. */
+  private static final String CLOSING_PREFIX = "closing:";
+
   private final Router router;
   private final ClientLoop loop;
   private final Delivery<?> delivery;
@@ -51,6 +54,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   private @Nullable PartitionCall<?> joinCall;
   private long heartbeatTimeNanos;
   private long renewalTimeNanos;
+  private long shareReleaseTimeNanos;
   private int partitionCount;
   private boolean hasRequestedNamePartition;
   private boolean closing;
@@ -102,6 +106,7 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
       return;
     }
     closing = true;
+    shareReleaseTimeNanos = loop.getNanoTime() + RELEASE_TIMEOUT.toNanos();
     creation.cancel();
     if (readers.isEmpty()) {
       leave();
@@ -141,7 +146,12 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   @Override
   public void onTick(long nowNanos) {
     List.copyOf(readers.values()).forEach(reader -> reader.onTick(nowNanos));
-    if (joinCall == null
+    if (closing
+        && !readers.isEmpty()
+        && nowNanos - shareReleaseTimeNanos >= 0
+        && !memberName.startsWith(CLOSING_PREFIX)) {
+      releaseShare();
+    } else if (joinCall == null
         && (nowNanos - heartbeatTimeNanos >= 0 || router.getRoutes().size() != partitionCount)) {
       sendHeartbeat();
     } else if (joinCall != null && !isLeaving && nowNanos - renewalTimeNanos >= 0) {
@@ -181,7 +191,24 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
   /** Keeps the session alive while a heartbeat's answer is queued behind fetched emits. */
   private void renewSession() {
     scheduleRenewal();
-    Request.JoinSubscription request = createJoinRequest(delivery.settings().sessionTimeout());
+    sendWithoutRetry(createJoinRequest(delivery.settings().sessionTimeout()));
+  }
+
+  /** Lets the other instances read the released partitions while the close waits for the rest. */
+  private void releaseShare() {
+    Request.JoinSubscription leaveRequest = createJoinRequest(Duration.ZERO);
+    memberName = CLOSING_PREFIX + memberName;
+    if (joinCall != null) {
+      joinCall.cancel();
+    }
+    // One connection orders the two, so the held partitions stay listed. If they are not sent, the
+    // session timeout removes the former name.
+    renewSession();
+    sendWithoutRetry(leaveRequest);
+    sendHeartbeat();
+  }
+
+  private void sendWithoutRetry(Request.JoinSubscription request) {
     Route route = router.getRoute(request.partition());
     if (route.isConnected()) {
       route.send(request, response -> {});
@@ -199,7 +226,8 @@ final class SubscriptionMember implements ClientLoop.Activity, PartitionReader.O
     if (closing || !undoneSplits.pollPassed() || !response.complete()) {
       return;
     }
-    List<String> members = response.members();
+    List<String> members =
+        response.members().stream().filter(name -> !name.startsWith(CLOSING_PREFIX)).toList();
     boolean hasNewReader = false;
     int memberIndex = members.indexOf(memberName);
     int partitionIndex = 0;

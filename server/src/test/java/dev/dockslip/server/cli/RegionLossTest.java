@@ -72,6 +72,12 @@ class RegionLossTest {
           .contains(2);
       waitUntilRestorable(file, Instant.now());
     }
+    // The node was killed, so it may have left an unfinished write, which expires at any age.
+    ServerConfiguration node = ServerConfiguration.load(file);
+    try (ObjectStore store = node.archive().openStore()) {
+      Archive newArchive = new Archive(store, node.placement().clusterId());
+      newArchive.deleteObjects(newArchive.listIncompleteUploads());
+    }
     assertThat(
             runCommand("backup", "expire", "--config", file, "--keep-days", "30").expectSuccess())
         .contains("Deleted 0 objects");

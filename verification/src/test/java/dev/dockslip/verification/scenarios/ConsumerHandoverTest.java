@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.ConsumerSettings;
 import dev.dockslip.client.OutputConsumer;
+import dev.dockslip.protocol.Placement;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -117,6 +119,36 @@ class ConsumerHandoverTest extends SimulatedScenario {
     waitUntil("the first instance has closed", closing::isDone);
     runFor(handlerDuration.multipliedBy(4L * partitionCount));
     assertThat(handledEmits).doesNotHaveDuplicates().hasSize(roundCount * KEYS.size());
+  }
+
+  @Test
+  void closeThatWaitsForSomePartitionsReleasesTheOthers() {
+    startCluster();
+    SimulatedClient process = new SimulatedClient(cluster, CLIENT_HOST + "first");
+    OutputConsumer first = subscribe(process, Duration.ofMillis(1));
+    subscribe(new SimulatedClient(cluster, CLIENT_HOST + "second"), Duration.ofMillis(1));
+    submitRounds(10);
+    Placement placement = cluster.findNewestPlacement();
+    SimulatedNode reachableNode =
+        cluster.findLeader(placement.findFoundingPartition(SUBSCRIPTION).id()).orElseThrow();
+    List<String> reachableKeys =
+        KEYS.stream()
+            .filter(key -> reachableNode.getLeadingTerm(placement.findPartition(key).id()) > 0)
+            .toList();
+    processEvents(KEYS, "unacknowledged");
+    waitUntil("the emits are handled", () -> handledEmits.size() == 11 * KEYS.size());
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(reachableNode))
+        .forEach(node -> cluster.getNetwork().blockLink(CLIENT_HOST + "first", node.getHost()));
+
+    var closing = first.closeAsync();
+    processEvents(reachableKeys, "later");
+    runFor(Duration.ofSeconds(8));
+
+    assertThat(closing).isNotDone();
+    assertThat(handledEmits)
+        .doesNotHaveDuplicates()
+        .containsAll(reachableKeys.stream().map(key -> key + " later").toList());
   }
 
   @Test
