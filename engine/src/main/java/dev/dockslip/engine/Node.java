@@ -416,6 +416,11 @@ public final class Node {
     }
 
     @Override
+    public long readCommandTime(byte[] command, boolean isChild) {
+      return EntryChanges.readTime(command, isChild);
+    }
+
+    @Override
     public long readTime(RowReader rows, boolean isChild) {
       return PartitionHeader.load(rows).getStateTime(isChild);
     }

@@ -20,6 +20,15 @@ public final class EntryChanges {
    * that a recovery needs.
    */
   public static long findChangeTime(byte[] command, boolean isChild) {
+    return findTime(command, isChild, /* needsChange= */ true);
+  }
+
+  /** Returns the time in the header that {@code command} writes. */
+  public static long readTime(byte[] command, boolean isChild) {
+    return findTime(command, isChild, /* needsChange= */ false);
+  }
+
+  private static long findTime(byte[] command, boolean isChild, boolean needsChange) {
     long time = 0;
     boolean hasChange = false;
     for (EntryCursor cursor = EntryFormat.openCursor(command); cursor.advance(); ) {
@@ -31,6 +40,6 @@ public final class EntryChanges {
         hasChange = DISPENSABLE_PREFIXES.stream().noneMatch(cursor::hasKeyPrefix);
       }
     }
-    return hasChange ? time : -1;
+    return hasChange || !needsChange ? time : -1;
   }
 }

@@ -17,8 +17,9 @@ import java.util.List;
  * @param lastCommitted the last entry that a leader can no longer replace
  * @param lastChange the last entry that changed a row other than the header, or a later one if that
  *     is not retained. Elections write entries too, which must not make a copy the newer one
- * @param lastChangeTime the partition's time at that entry, in epoch milliseconds. 0 if the copy is
- *     empty, or of a split's child that is not active
+ * @param lastChangeTime the partition's time at that entry, in epoch milliseconds, or at the last
+ *     command if that entry was not found. 0 if the copy is empty, or of a split's child that is
+ *     not active
  * @param isComplete whether the rows reach the start of the log
  */
 record CopySummary(
@@ -68,6 +69,7 @@ record CopySummary(
     }
     long minIndex = Math.max(log.getBaseIndex(), lastEntry.index() - MAX_SEARCHED_ENTRY_COUNT);
     long index = lastEntry.index();
+    long time = -1;
     LogWindow window = log.openWindow(minIndex + 1, index);
     try {
       for (; index > minIndex; index--) {
@@ -75,30 +77,43 @@ record CopySummary(
         if (entry == null) {
           break;
         }
-        long time =
-            entry.type() == Entry.Type.COMMAND
-                ? host.listener.findChangeTime(entry.payload(), isChild)
-                : -1;
-        if (time >= 0) {
-          return new CopySummary(
-              lastEntry,
-              lastCommitted,
-              getEntryId(log, index),
-              time,
-              isComplete,
-              checkpoint.index());
+        if (entry.type() == Entry.Type.COMMAND) {
+          time = host.listener.findChangeTime(entry.payload(), isChild);
+          if (time >= 0) {
+            break;
+          }
         }
       }
     } finally {
       window.close();
     }
+    // Reads and a child's activation can write only the header, and must not make a copy empty.
+    if (time <= 0 && (isChild || index > log.getBaseIndex())) {
+      time = readLastCommandTime(host, log, isChild);
+    }
     return new CopySummary(
         lastEntry,
         lastCommitted,
         getEntryId(log, index),
-        host.listener.readTime(store, isChild),
+        time >= 0 ? time : host.listener.readTime(store, isChild),
         isComplete,
         checkpoint.index());
+  }
+
+  /** Returns -1 if the log has no command. */
+  private static long readLastCommandTime(HostContext host, PartitionLog log, boolean isChild) {
+    for (long index = log.getLastIndex(); index > log.getBaseIndex(); index--) {
+      LogWindow window = log.openWindow(index, index);
+      try {
+        Entry entry = window.readEntry(index);
+        if (entry != null && entry.type() == Entry.Type.COMMAND) {
+          return host.listener.readCommandTime(entry.payload(), isChild);
+        }
+      } finally {
+        window.close();
+      }
+    }
+    return -1;
   }
 
   RecoveryMessage.Copy createMessage(

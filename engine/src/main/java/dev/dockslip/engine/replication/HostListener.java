@@ -31,6 +31,11 @@ public interface HostListener {
     return 0;
   }
 
+  /** Returns the time of a partition's {@code command} in epoch milliseconds, or 0. */
+  default long readCommandTime(byte[] command, boolean isChild) {
+    return 0;
+  }
+
   /** Returns the time of the last command that a partition's {@code rows} reflect, or 0. */
   default long readTime(RowReader rows, boolean isChild) {
     return 0;

@@ -236,6 +236,36 @@ final class SplitHistoryTest extends SplitScenario {
     waitUntilReady();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "400, false", "400, true"})
+  void planHasTheTimeOfEachCopyAfterManyReads(int readCount, boolean changesChild) {
+    startCluster();
+    Instant startTime = getTrueTime().minusSeconds(1);
+    processAllKeys();
+    runSplits("4");
+    if (changesChild) {
+      processAllKeys();
+    }
+    for (Placement.Partition partition : client.getPlacement().partitions()) {
+      String key = findKey("key", partition.firstHash(), partition.firstHash() + HASH_UNIT);
+      for (int index = 0; index < readCount; index++) {
+        readCount(key);
+      }
+    }
+    stopAllNodes();
+    clearNodes(1, 2);
+    startNodes(1, 2, 3);
+
+    Response.RecoveryPlan plan = recoverCluster();
+
+    assertThat(plan.partitions())
+        .hasSize(3)
+        .allSatisfy(
+            partition ->
+                assertThat(Instant.ofEpochMilli(partition.lastEntryTime())).isAfter(startTime));
+    assertCounts(KEYS, changesChild ? 2 : 1);
+  }
+
   /** Node 1 keeps a history with three events per key, and nodes 2 to 4 run one with two. */
   private void createTwoHistories(String keptSplits, String discardedSplits) {
     processAllKeys();
