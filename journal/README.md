@@ -119,6 +119,7 @@ under test.
 - [A node's restart](startup.md)
 - [Slow nodes](slow-nodes.md)
 - [Starved nodes](starved-nodes.md)
+- [A starved node and a zone's rebuild on separate machines](starved-machines.md)
 - [One online recovery, and starts that check the archive](recovery.md)
 - [Restored copies](restored-copies.md)
 - [The archive](archive.md)
