@@ -4,9 +4,12 @@
 
 **Cause.** A batch got its submit time once it was decoded. We had noticed that while fixing J16, and wrongly documented it as the body's arrival.
 
-**Fix.** A body that needs more than one slice gets its time at its last byte, as an `InputArrival`. Its keys are unknown, so the node's client delays its answers, as for a source: timers wait for up to 1 s, and then fire with
+**Fix.** An encoded body gets its time at its last byte, as an `InputArrival`. Its keys are unknown, so the node's client delays its answers, as for a source: timers wait for up to 1 s, and then fire with
 incomplete inputs. Only lowering the watermark would make a firing incomplete whenever any large batch arrives.
 
-**Tests.** `StagedInputTest.announcedInputCancelsATimerThatIsDueBeforeItsKeyIsKnown` and `inputThatStaysAnnouncedLeavesFiringsIncomplete`.
+**Second find.** The first version took that time after the first slice. On real nodes of a loaded machine, with timers from 20 ms after the last byte on, 12 of 240 still fired with complete inputs,
+11 of them in the node's first such request. With the time taken before the first slice, none did.
 
-**Cost.** All timers wait while such a body is decoded, for at most 1 s.
+**Tests.** `HttpConnectionTest.otherConnectionIsAnsweredWhileALargeCompressedBodyIsDecoded`, `StagedInputTest.announcedInputCancelsATimerThatIsDueBeforeItsKeyIsKnown` and `inputThatStaysAnnouncedLeavesFiringsIncomplete`.
+
+**Cost.** All timers wait while such a body is decoded, for at most 1 s. An invalid one makes firings incomplete, as a refused batch does.

@@ -37,13 +37,16 @@ final class StagedInputIndex {
   /** Oldest first. Released entries are removed when a query or a later entry meets them. */
   private final Map<Integer, ArrayDeque<Entry>> entriesByPartition = new HashMap<>();
 
+  /** No input has a later submit time. */
+  private long lastSubmitNanos = Long.MIN_VALUE;
+
   /** Assigns the submit time under the lock, so an input that a report misses has a later one. */
   synchronized StagedInputs addInputs(
       Router router, List<Submission> submissions, LongSupplier stallNanos) {
     StagedInputs inputs =
         new StagedInputs(router, submissions, stallNanos, router.getLoop().getNanoTime());
     if (!submissions.isEmpty()) {
-      unindexedInputs.add(inputs);
+      insertInputs(inputs);
     }
     return inputs;
   }
@@ -58,14 +61,23 @@ final class StagedInputIndex {
   synchronized StagedInputs replaceArrival(InputArrival arrival, StagedInputs inputs) {
     arrivals.remove(arrival);
     if (inputs.isPending(0)) {
-      clearIndex();
-      List<StagedInputs> sorted = new ArrayList<>(unindexedInputs);
-      sorted.add(inputs);
-      sorted.sort(Comparator.comparingLong(StagedInputs::getSubmitNanos));
-      unindexedInputs.clear();
-      unindexedInputs.addAll(sorted);
+      insertInputs(inputs);
     }
     return inputs;
+  }
+
+  private void insertInputs(StagedInputs inputs) {
+    if (inputs.getSubmitNanos() >= lastSubmitNanos) {
+      lastSubmitNanos = inputs.getSubmitNanos();
+      unindexedInputs.add(inputs);
+      return;
+    }
+    clearIndex();
+    List<StagedInputs> sorted = new ArrayList<>(unindexedInputs);
+    sorted.add(inputs);
+    sorted.sort(Comparator.comparingLong(StagedInputs::getSubmitNanos));
+    unindexedInputs.clear();
+    unindexedInputs.addAll(sorted);
   }
 
   synchronized boolean removeArrival(InputArrival arrival) {

@@ -17,7 +17,7 @@ public interface BodyHandler {
     return 0;
   }
 
-  /** Tells that the body has arrived, although further chunks await their decoding. */
+  /** Tells that the body has arrived, although its chunks await their decoding. */
   default void announceBody() {}
 
   /**

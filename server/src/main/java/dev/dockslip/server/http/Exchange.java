@@ -122,10 +122,11 @@ final class Exchange {
       // The limit applies to the decoded body too.
       bodyBytes = 0;
       isDecoding = true;
-      decodeSlice();
-      if (isDecoding) {
+      // Even one slice can take longer than the time to a timer that the body cancels.
+      if (encodedBody != null) {
         announceBody(handler);
       }
+      decodeSlice();
     }
   }
 

@@ -66,6 +66,7 @@ class HttpConnectionTest {
   private final DecodingQueue decodingQueue = new DecodingQueue();
   private final EmbeddedChannel channel = openChannel();
   private int announcedBodyCount;
+  private int unannouncedChunkCount;
 
   @ParameterizedTest
   @CsvSource(
@@ -449,6 +450,7 @@ class HttpConnectionTest {
 
     assertThat(pendingResponses).as("started requests").isEmpty();
     assertThat(announcedBodyCount).isEqualTo(1);
+    assertThat(unannouncedChunkCount).as("chunks decoded before the announcement").isZero();
     assertThat(sendText(openChannel(), createHead("GET /echo/a", ""))).startsWith("HTTP/1.1 200");
 
     decodeBodies();
@@ -529,6 +531,7 @@ class HttpConnectionTest {
     /** Each {@code #} stands for lines that fill a quarter of the budget for objects. */
     @Override
     public void addChunk(ByteBuf chunk) {
+      unannouncedChunkCount += announcedBodyCount == 0 ? 1 : 0;
       objectBytes +=
           (int) chunk.toString(UTF_8).chars().filter(next -> next == '#').count()
               * (MAX_OBJECT_BYTES / 4);
