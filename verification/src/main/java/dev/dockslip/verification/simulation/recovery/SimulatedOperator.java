@@ -87,8 +87,9 @@ public final class SimulatedOperator {
     return applyPlan(createPlan().id());
   }
 
-  /** Runs {@code key retry-all --lost-calls}, and first passes each key to {@code listener}. */
-  public static CompletableFuture<?> resumeKeysOfLostCalls(Admin admin, Consumer<String> listener) {
+  /** Runs {@code key retry-all --lost-calls}, and first passes each pause to {@code listener}. */
+  public static CompletableFuture<?> resumeKeysOfLostCalls(
+      Admin admin, Consumer<Response.FailedInvocation> listener) {
     return admin
         .listPausedKeys(Integer.MAX_VALUE)
         .thenCompose(
@@ -96,7 +97,7 @@ public final class SimulatedOperator {
               List<CompletableFuture<?>> results = new ArrayList<>();
               for (Response.FailedInvocation pause : pauses) {
                 if (pause.error().startsWith(KeyRow.LOST_CALL_PREFIX)) {
-                  listener.accept(pause.key());
+                  listener.accept(pause);
                   results.add(admin.retryKey(pause.keyType(), pause.key()));
                 }
               }

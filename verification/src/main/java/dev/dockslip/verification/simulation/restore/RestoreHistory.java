@@ -35,6 +35,12 @@ final class RestoreHistory {
   /** The first acknowledgement of each event that no restore has reported as possibly lost. */
   private final Map<String, Instant> acknowledgementTimes = new TreeMap<>();
 
+  /** By id, the first attempt of each call that no restore has reported as possibly lost. */
+  private final Map<String, Instant> keptCallTimes = new TreeMap<>();
+
+  /** A call that started in the last millisecond of a cut may count as lost. */
+  private final Set<Instant> cutTimes = new HashSet<>();
+
   private final List<Violation> violations = new ArrayList<>();
   private Set<String> suspendedServices = Set.of();
 
@@ -42,7 +48,7 @@ final class RestoreHistory {
     acknowledgementTimes.putIfAbsent(event, time);
   }
 
-  void recordCall(String service, String step, String callId, boolean hasRecord) {
+  void recordCall(String service, String step, String callId, boolean hasRecord, Instant time) {
     String request = service + " " + step;
     RecordedCall earlier = recordedCalls.get(request);
     if (earlier != null && !earlier.callId().equals(callId)) {
@@ -53,7 +59,9 @@ final class RestoreHistory {
       recordedCalls.put(request, new RecordedCall(RestoreApplication.getKey(step), callId));
     }
     String firstRequest = requestsByCallId.putIfAbsent(callId, request);
-    if (firstRequest != null && !firstRequest.equals(request)) {
+    if (firstRequest == null) {
+      keptCallTimes.put(callId, time);
+    } else if (!firstRequest.equals(request)) {
       addViolation(
           IDS_NEVER_REUSED, "%s is the id of %s and %s".formatted(callId, firstRequest, request));
     }
@@ -72,6 +80,9 @@ final class RestoreHistory {
 
   void recordRestore(RestorePlan plan) {
     acknowledgementTimes.values().removeIf(time -> !time.isBefore(plan.getCompleteTime()));
+    keptCallTimes.values().removeIf(time -> !time.isBefore(plan.getCompleteTime()));
+    plan.partitions()
+        .forEach(cut -> cutTimes.add(Instant.ofEpochMilli(cut.point().summary().getTimeMillis())));
     if (plan.isComplete()) {
       suspendedServices = Set.of(RestoreApplication.TEXTS.name());
     } else {
@@ -80,8 +91,18 @@ final class RestoreHistory {
     }
   }
 
-  /** Notes that an operator lets {@code key} repeat its lost calls. */
-  void recordResumedKey(String key) {
+  /** Notes that an operator lets {@code key} repeat the calls that {@code error} names. */
+  void recordResumedKey(String key, String error) {
+    keptCallTimes.forEach(
+        (callId, time) -> {
+          if (error.contains(callId)
+              && cutTimes.stream().noneMatch(cut -> error.contains(callId + " at " + cut))) {
+            addViolation(
+                LOST_CALL_PAUSES,
+                "call %s, sent at %s, is not lost, but has paused key %s"
+                    .formatted(callId, time, key));
+          }
+        });
     recordedCalls.values().removeIf(call -> call.key().equals(key));
   }
 

@@ -93,7 +93,7 @@ public final class RestoreSimulation {
             RestoreApplication.createApplication(),
             (service, callId, request, _, callback) -> {
               history.recordCall(
-                  service.name(), new String(request, UTF_8), callId, hasRecord(callId));
+                  service.name(), new String(request, UTF_8), callId, hasRecord(callId), getTime());
               simulator.schedule(
                   simulator.drawNanos(1, 100),
                   () -> callback.accept(new AttemptResult.Definite(0, request)));
@@ -344,9 +344,9 @@ public final class RestoreSimulation {
             "the keys of lost calls are resumed",
             SimulatedOperator.resumeKeysOfLostCalls(
                 client.getAdmin(),
-                key -> {
+                pause -> {
                   simulator.incrementCounter("restore.keys_with_lost_calls");
-                  history.recordResumedKey(key);
+                  history.recordResumedKey(pause.key(), pause.error());
                 }));
   }
 

@@ -128,7 +128,7 @@ enum Mutation {
       Rewrite.replaceResult("engine.output.Streams.getOutbox", "GETFIELD recoveryId", 0),
       "RetainedEffectsExactlyOnce"),
   ARCHIVE_NOT_COMPARED(
-      Rewrite.replaceResult("engine.replication.ArchiveCheck.handleResponse", "holdsEntry", 1),
+      Rewrite.replaceResult("engine.replication.ArchiveCheck.handleResponse", "isEmpty", 1),
       "CallsSuspended"),
   OLDEST_COPY_IS_THE_SOURCE(
       new Rewrite(
@@ -155,6 +155,9 @@ enum Mutation {
       "OneIdPerHold"),
   LOST_CALL_PAUSES_NO_KEY(
       Rewrite.skip("engine.call.LostCallPauses.pauseKey", "save"), "LostCallPausesItsKey"),
+  KEPT_CALL_PAUSES_ITS_KEY(
+      Rewrite.replaceResult("archive.restore.LostCalls.visitCalls", "isInCut", 0),
+      "LostCallPausesItsKey"),
   ERASURE_KEEPS_EMITS(
       Rewrite.replaceResult("engine.admin.ErasurePass.findErasedKey", "contains", 0),
       "ErasedDataUnreadable"),
@@ -175,7 +178,7 @@ enum Mutation {
           "engine.invocation.InvocationStarter.startWaitingInput", "isUnstartedBroadcast", 0),
       "BroadcastsExactlyOnce"),
   BROADCAST_OMITS_KEYS(
-      Rewrite.skip("engine.listing.Broadcasts.appendEvents", "appendToInbox"),
+      Rewrite.skip("engine.listing.Broadcasts.appendEvents", "appendUnqueuedInput"),
       "BroadcastsExactlyOnce"),
   LISTING_OMITS_PARTITION(
       Rewrite.addToResult("client.KeyScanMerge.addRanges", "max", 1L << 60), "ListingsComplete"),
