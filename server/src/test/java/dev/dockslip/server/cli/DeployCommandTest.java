@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -169,7 +170,8 @@ class DeployCommandTest {
         switch (count) {
           default -> {
             try {
-              if (new java.io.File("%s").createNewFile()) {
+              if (new java.io.File("%1$s").createNewFile()) {
+                new java.io.File("%1$s-" + ProcessHandle.current().pid()).createNewFile();
                 Thread.sleep(Long.MAX_VALUE);
               }
             } catch (java.io.IOException | InterruptedException exception) {
@@ -182,12 +184,17 @@ class DeployCommandTest {
     Path jar = buildJar("interrupted", "", "url", update);
     CompletableFuture<CommandResult> deployment =
         CompletableFuture.supplyAsync(() -> runCommand("deploy", jar), Thread.ofVirtual()::start);
-    waitUntil("node 1 replays", () -> Files.exists(marker) || deployment.isDone());
+    Predicate<LocalNode> isReplaying = node -> Files.exists(Path.of(marker + "-" + node.getPid()));
+    waitUntil(
+        "a node replays",
+        () -> cluster.getNodes().stream().anyMatch(isReplaying) || deployment.isDone());
+    assertThat(deployment).isNotDone();
+    LocalNode replaying = cluster.getNodes().stream().filter(isReplaying).findFirst().orElseThrow();
 
-    cluster.getNode(1).stop();
+    replaying.stop();
 
     deployment.join().expectError("differs in its state", "--accept-differences");
-    cluster.getNode(1).start();
+    replaying.start();
     cluster.awaitReady(TIMEOUT);
   }
 
@@ -215,9 +222,11 @@ class DeployCommandTest {
     CommandResult deployment = runCommand("deploy", buildJar("exiting", "", "url", update));
 
     assertThat(deployment.errorOutput()).doesNotContain("Repeating on another node");
-    deployment.expectError("on node 1");
-    waitUntil("node 1 has exited", () -> !cluster.getNode(1).isAlive());
-    cluster.getNode(1).start();
+    waitUntil("a node has exited", () -> !cluster.getNodes().stream().allMatch(LocalNode::isAlive));
+    List<LocalNode> exited = cluster.getNodes().stream().filter(node -> !node.isAlive()).toList();
+    assertThat(exited).hasSize(1);
+    deployment.expectError("on node " + exited.getFirst().getId());
+    exited.getFirst().start();
     cluster.awaitReady(TIMEOUT);
   }
 
