@@ -70,3 +70,28 @@ By reading, by the same model.
 | The two-table assertions of `RowCacheTest`, and `RowArenaTest` | As strict for answers. `RowCacheBoundTest` asserts the memory bound at every step |
 | Four tests of the refusal at `limits.row-index` | The refusal is gone, and a test on real storage reads more keys than the limit holds |
 | `KafkaFaultTest` no longer kills the broker between a transaction's decision and its markers | **Narrower**, and justified: the sink stops there by design, which `TransactionWriterTest` checks on an edited log. No test now meets that window under load |
+
+## The changes from `bbfde055` to `c94793f5`
+
+A model that wrote none of them read the changes of all 104 existing files of tests, checkers, scenarios and clients. None was deleted. Most only gain cases, or lose an `@ExpectedFailure`.
+
+| change | verdict |
+| --- | --- |
+| The restore simulation resumes every key that a lost call has paused | **Loosened:** a restore that paused the keys of kept calls passed. `LostCallPausesItsKey` now reports a named call that no restore can have lost, and `KEPT_CALL_PAUSES_ITS_KEY` plants that fault. The first version failed 4 of 60 restore seeds. They pass since it excuses the [tie with the cut's time](call-records.md), and so do the first 200 |
+| The recovery simulation and the chaos scenario `restore` do the same | **Loosened**, and left so. `ArchiveCheckTest` and `LostCallTest` check which keys are paused |
+| `SlowNodeTest`'s handler writes state in all tests | **Another workload** for the existing tests. They have the old one again, and pass |
+| `LogSpaceTest` gives both full disks a reserve | **Narrower.** The enlarged disk has none again |
+| `SplitFaultTest` expects 0 lost messages if the log has them | Deliberate, but it did not check that they arrive. It now counts them |
+| `CostBudgetTest`'s row `message` | Deliberate, for [resent messages](messages-after-recovery.md) and [outbox reports](message-watermark.md). In sum, it has 17% more checkpoints, 8% more row writes, 9% more log and 14% more peer bytes |
+| `ArchiveRestoreTest`, `RecoveredMessageTest`, `SplitHistoryTest`, `ArchiveCheckTest` | Deliberate: lost messages are resent, fewer conflicts are refused, and lost calls pause their keys. The losses and the refusal are still tested, under the conditions that remain |
+| `ConsumerHandoverTest`: a close takes 5 minutes instead of 10 s | Deliberate, and now bounded from both sides |
+| `QuarantineTest` reports the crash itself | Deliberate. `CrashLoopTest` covers the report on real processes |
+| `FailuresHaveCause` | Accepts a divergent call that had no attempt, but now requires an earlier, terminal refusal in the same invocation |
+| `TimersOrderedWithInputs`, `HealthMonitor`, `LoadGenerator`, `KafkaFaultTest`, `StateReadStallTest`, `UnboundedWaitWarningTest`, `MessageWatermarkTest` | Stricter. The new rule for messages omits a cluster's first ones, which is J7 |
+| `ErasureTest`, `OutputConsumerTest`, `TransactionMarkersTest`, `IdleCpuSamplerTest`, `ThreadedWorkerSchedulerTest`, `WallClockTest`, `MutantRunner` | As strict |
+| `ARCHIVE_NOT_COMPARED`, `BROADCAST_OMITS_KEYS` | **Broken:** the calls that they rewrite had moved, so `MutationTest` failed. They name the current ones |
+
+**New tests on a busy machine.** `DeployCommandTest` assumed that node 1 replays, although a deployment skips a node that misses the status timeout of 2 s. It now finds the node. That failure was not observed.
+The new tests that start nodes or brokers ran on two shared cores beside three busy loops, and passed three times. That of `HttpApiTest` was only read.
+
+`late_timer_count` is a limit on a real clock in CI. It was 0 in eight short runs of `timers` on two shared cores, although timers were 5 to 15 s late at p99, because slow inputs excused them.

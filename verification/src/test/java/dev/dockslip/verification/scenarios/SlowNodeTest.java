@@ -379,6 +379,7 @@ class SlowNodeTest extends LoadScenario {
             nodeSettings.handlerTimeout(),
             nodeSettings.limits());
     startLoad();
+    eventHandler = (context, _) -> context.state(COUNT).set(1);
     runFor(Duration.ofSeconds(4));
     SimulatedNode node = findLeader();
     cluster.getNodes().getLast().setStateStoreDelay(TimeUnit.SECONDS.toNanos(3));
@@ -461,7 +462,7 @@ class SlowNodeTest extends LoadScenario {
 
   private Load startLoad() {
     startsConsumer = false;
-    eventHandler = (context, _) -> context.state(COUNT).set(1);
+    eventHandler = (_, _) -> {};
     startCluster();
     Load load =
         new Load(

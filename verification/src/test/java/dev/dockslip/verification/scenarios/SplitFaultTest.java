@@ -200,6 +200,9 @@ final class SplitFaultTest extends SplitScenario {
     assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
         .extracting(LossReport.PartitionLoss::partition, LossReport.PartitionLoss::lostMessageCount)
         .containsExactly(tuple(CHILD, isLogOverwritten ? 5L : 0L));
+    enableCalls();
+    runFor(Duration.ofSeconds(5));
+    assertThat(readCount(MOVED_KEY)).as("inputs").isEqualTo(isLogOverwritten ? 6 : 11);
   }
 
   @Test
@@ -223,6 +226,9 @@ final class SplitFaultTest extends SplitScenario {
           for (int count = 0; count < 5 && event.equals("send"); count++) {
             context.send(ITEMS, MOVED_KEY, "message");
             context.send(ITEMS, KEPT_KEY, "message");
+          }
+          if (event.equals("message")) {
+            context.state(COUNT).set(context.state(COUNT).orElse(0) + 1);
           }
         };
     processEvent(senderKey, "send");

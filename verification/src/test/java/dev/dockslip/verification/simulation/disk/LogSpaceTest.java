@@ -67,17 +67,18 @@ final class LogSpaceTest {
 
   @Test
   void lowerRetentionFreesSpaceOnAnEnlargedDisk() throws IOException {
-    checkRestartAfterFullDisk(/* addedCapacityBytes= */ 2 * SEGMENT_BYTES);
+    checkRestartAfterFullDisk(/* reserveBytes= */ 0, /* addedCapacityBytes= */ 2 * SEGMENT_BYTES);
   }
 
   @Test
   void lowerRetentionFreesSpaceOnAFullDisk() throws IOException {
-    checkRestartAfterFullDisk(/* addedCapacityBytes= */ 0);
+    checkRestartAfterFullDisk(/* reserveBytes= */ 2 * SEGMENT_BYTES, /* addedCapacityBytes= */ 0);
   }
 
-  private void checkRestartAfterFullDisk(int addedCapacityBytes) throws IOException {
-    int capacityBytes = 14 * SEGMENT_BYTES;
-    process.store.extendReserve(2 * SEGMENT_BYTES, Long.MAX_VALUE / 2);
+  private void checkRestartAfterFullDisk(int reserveBytes, int addedCapacityBytes)
+      throws IOException {
+    int capacityBytes = 12 * SEGMENT_BYTES + reserveBytes;
+    process.store.extendReserve(reserveBytes, Long.MAX_VALUE / 2);
     disk.setCapacityBytes(capacityBytes);
     runBusyPartition(ENTRIES_PER_RETENTION);
     assertThat(process.failure).hasMessage("No space left on device");
@@ -96,7 +97,7 @@ final class LogSpaceTest {
     runBusyPartition(ENTRIES_PER_RETENTION);
 
     assertThat(process.failure).as("failure after the restart").isNull();
-    assertThat(disk.getUsedBytes()).isLessThan(capacityBytes - 4L * SEGMENT_BYTES);
+    assertThat(disk.getUsedBytes()).isLessThan(10L * SEGMENT_BYTES);
   }
 
   @Test
