@@ -8,4 +8,4 @@ Found by a model tester of backups. A consumer that deduplicated by `(partition,
 
 **Cost.** Sequences have a gap there, and need 53 bits. A Java client of format 4 still shows the reused numbers. A resent event's emit has a new sequence, so a consumer without a cursor store handles it again.
 
-**Tests.** `RestoredOutputTest`; `ErasureHistoryTest` checks that no identity ever means two emits.
+**Tests.** `RestoredOutputTest`; `ErasureHistoryTest` checks that no identity ever means two emits. `restoreThatLosesNoEmitLeavesNoGap` shows the gap, as an expected failure.

@@ -9,3 +9,4 @@ Found by a model tester. A drill ran the production connector file with another 
 **Test.** `TransactionWriterTest.sinkOfAnotherTopicNeitherFencesNorMovesTheCursor`.
 
 **Cost and limits.** One more read of the cursor topic per start. Moving a sink to another topic needs the deletion of its cursor. A cursor is protected from the first start of this release. A drill with the production name and topic is a second instance of that sink.
+That case has no expected failure: such a sink presents the same cluster id, name and topic as one that was restored in another region, which must take over, so no assertion could be right for both.

@@ -18,7 +18,7 @@ Epoch 0 would have let a delayed deletion remove a subscription that was created
 | Check all partitions in every claim | No consumer could restart while any partition is down |
 | Omit the second round | Each member's first claim would need all partitions |
 
-**Tests.** `ConsumerClaimTest.claimThatFailsDuringAnOutageLetsNoOtherClaimSucceed` and `claimThatAnOutageInterruptsLetsNoOtherClaimSucceed`.
+**Tests.** `ConsumerClaimTest.claimThatFailsDuringAnOutageLetsNoOtherClaimSucceed` and `claimThatAnOutageInterruptsLetsNoOtherClaimSucceed`. `consumerThatStopsDuringAnOutageLetsNoOtherClaimSucceed` shows the open case of a Java consumer, as an expected failure.
 
 **Cost and limits.** A subscription's first claim takes two more round trips and one more commit on each partition. If it fails, the partitions that it has reached keep their emits until the subscription is read or deleted.
 A leader on `103c1311` only answers in the first round, so the first fix's gap lasts until the upgrade has ended. A Java consumer of the same name claims its share before its creation is complete, so it must stay until it has reached all partitions.

@@ -5,4 +5,4 @@
 - **Fix:** the application's initializers can be stopped on the thread that loads a deployed jar, since a failure discards its classes. A node shares a candidate only after it has loaded it, and does not retry one that has failed. A withdrawal interrupts a provider that blocks. In the case, 25 such deployments failed, and no node exited.
 - **Cost:** a deployment takes two loads in sequence.
 - **Remainder:** an initializer that first runs in a handler is still not stopped, and a provider that loops without allocating keeps its thread.
-- **Tests:** `DeployCommandTest`, `LiveDeploymentTest.candidateThatFailsOnTheFirstNodeIsLoadedOnceAndReachesNoOther`, `DeployedVersionTest`.
+- **Tests:** `DeployCommandTest`, `LiveDeploymentTest.candidateThatFailsOnTheFirstNodeIsLoadedOnceAndReachesNoOther`, `DeployedVersionTest`. `StopTest.stopStrikesInAClassInitializer` shows the first remainder, as an expected failure.

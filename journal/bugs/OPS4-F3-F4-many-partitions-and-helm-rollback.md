@@ -18,3 +18,5 @@ A restart with 75, 300 and 600 partitions without checkpoints wrote 34, 505 and 
 
 A rollback applies a stored manifest without rendering it, so the chart cannot set `partition` or look up the running settings. A hook that refuses every rollback would also be taken from the earlier revision, and so would not protect
 a release of `103c1311`; it was not built. The manual now names the steps that undo a change.
+
+The bug has no expected failure, because it shows only in what `helm` and a StatefulSet controller do, and CI has neither.

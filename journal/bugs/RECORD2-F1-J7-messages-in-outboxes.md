@@ -9,3 +9,4 @@
 **Fix.** Nodes report to each other up to when their partitions' messages have been accepted, and a message carries its commit time. See [the design](../message-watermark.md), which has the costs.
 
 **Test.** `MessageWatermarkTest`. The simulator's `TimersOrderedWithInputs` now also checks every message against the watermarks of the firings ahead of it.
+`firstMessageLeavesTheFiringIncompleteAlthoughNoReplicaOfItsReceiverKnowsOfIt` shows the [open case](../message-watermark.md#the-first-message), as an expected failure.

@@ -8,6 +8,6 @@ Found by a model tester. A restore went back to before the source's first start.
 `earliest` starts no later than the recorded start, so it stops if retention has deleted those records.
 The suggested `LogDigest.startOffset` was not enough: `--skip-truncation-check` and an upgrade from format 3 start a new digest. The group's metadata therefore gets the first run's start as a third field, where the two differ.
 
-**Test.** `SourceRestoreTest.resendsFromItsFirstStartIfTheClusterHasLostAllItsProgress` and `earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost`.
+**Test.** `SourceRestoreTest.resendsFromItsFirstStartIfTheClusterHasLostAllItsProgress` and `earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost`. `stopsIfTheClusterHasLostAllItsProgressAndItsGroupHasExpired` shows the open case, as an expected failure.
 
 **Cost and limits.** One more request at a first run. If Kafka has expired the group too, neither system has a trace of the source, and it is a new one. Stopping every new `latest` source in a restored cluster was rejected. The previous release takes metadata with three fields for an expired group.

@@ -12,4 +12,4 @@
 
 **Limits.** A tool that applies the output of plain `helm template` has no `lookup`, and keeps the bug. No real API server has run the fix.
 
-**Test.** `check_settings_outside_update_zone` in `bin/test-chart`, against a mock API server. It needs `helm`, so CI does not run it.
+**Test.** `check_settings_outside_update_zone` in `bin/test-chart`, against a mock API server. It needs `helm`, so CI does not run it. For the same reason, the open case has no expected failure.

@@ -13,6 +13,7 @@ import dev.dockslip.client.ManualConsumer;
 import dev.dockslip.client.Producer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,16 @@ class SinkRestoreTest {
 
   @Test
   void deletionOfTheCursorResetsOnlyTheConflictingPositions() throws Exception {
+    expectEachEmitOnceAfterTheReset(/* hasLaterLeader= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "SINK-F7", message = "Found duplicate")
+  void deletionOfTheCursorRepeatsNoEmitIfALaterLeaderWroteTheLostOne() throws Exception {
+    expectEachEmitOnceAfterTheReset(/* hasLaterLeader= */ true);
+  }
+
+  private void expectEachEmitOnceAfterTheReset(boolean hasLaterLeader) throws Exception {
     KafkaSink.createSubscription(settings, fixture.client, new CompletableFuture<>());
     pingKeys();
     UUID clusterId = fixture.client.getPlacement().clusterId();
@@ -52,10 +63,12 @@ class SinkRestoreTest {
       Cursor lastCursor = copyEmits(writer, 0);
       copyEmits(writer, 1);
       copyEmits(writer, 2);
+      // The lowest bit of a history id tells its layout.
+      long lostHistoryId = lastCursor.historyId() ^ (hasLaterLeader ? 2 : 0);
       writer.writeBatches(
           List.of(
-              createLostBatch(0, lastCursor),
-              createLostBatch(UNDONE_PARTITION, new Cursor(1, 0, 1))));
+              createLostBatch(0, lastCursor, lostHistoryId),
+              createLostBatch(UNDONE_PARTITION, new Cursor(1, 0, 1), /* historyId= */ 1)));
     }
     try (var sink = startSink()) {
       sink.expectFailure("positions of partitions \\[0, 7]", () -> false);
@@ -98,11 +111,11 @@ class SinkRestoreTest {
     }
   }
 
-  private static EmitBatch<byte[]> createLostBatch(int partition, Cursor previous) {
+  private static EmitBatch<byte[]> createLostBatch(int partition, Cursor previous, long historyId) {
     return new EmitBatch<>(
         partition,
         previous,
-        previous.historyId(),
+        historyId,
         List.of(
             new Emitted<>(
                 partition, previous.sequence() + 1, "shipment", "lost", 1, new byte[1], null)));

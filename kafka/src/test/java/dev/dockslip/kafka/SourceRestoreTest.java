@@ -9,9 +9,11 @@ import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.client.Submission;
 import dev.dockslip.server.cluster.LocalCluster;
 import dev.dockslip.server.cluster.LocalNode;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -130,6 +132,39 @@ class SourceRestoreTest {
   }
 
   @Test
+  @ExpectedFailure(bugs = "SINK-F1", message = "the connector has continued")
+  void stopsIfTheClusterHasLostAllItsProgressAndItsGroupHasExpired(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = KafkaFixture.configureCluster(directory).nodeCount(1).start()) {
+      LocalNode node = cluster.getNodes().getFirst();
+      Path backupDirectory = directory.resolve("backup");
+      node.stop();
+      copyDirectory(node.getDataDirectory(), backupDirectory);
+      cluster.start();
+      try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
+        startSource(client, "test").close();
+        sendPings(fixture.broker, topic, 0, 1);
+        expectOneEvent(client);
+        String groupId = "dockslip/" + client.getPlacement().clusterId() + "/test";
+        fixture.admin.deleteConsumerGroups(List.of(groupId)).all().get();
+      }
+      node.stop();
+      Files.move(node.getDataDirectory(), directory.resolve("lost"));
+      copyDirectory(backupDirectory, node.getDataDirectory());
+      cluster.startAndRecover();
+
+      try (var client = DockslipClient.connect(cluster.getClientAddresses())) {
+        startSource(client, "test").close();
+        sendPings(fixture.broker, topic, 0, 1);
+        try (var source = startSource(client, "test")) {
+          source.expectFailure(
+              "(?i)restore|recover", () -> KafkaFixture.readEventCount(client, topic) > 0);
+        }
+      }
+    }
+  }
+
+  @Test
   void earliestSourceStopsIfRetentionHasDeletedWhatTheClusterHasLost(@TempDir Path directory)
       throws Exception {
     try (LocalCluster cluster = startRecoveredCluster(directory);
@@ -241,9 +276,13 @@ class SourceRestoreTest {
   private static void restoreNode(LocalNode node, Path originalDirectory) throws IOException {
     node.stop();
     Files.move(node.getDataDirectory(), originalDirectory);
-    try (Stream<Path> paths = Files.walk(originalDirectory)) {
+    copyDirectory(originalDirectory, node.getDataDirectory());
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, node.getDataDirectory().resolve(originalDirectory.relativize(path)));
+        Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
   }

@@ -59,6 +59,19 @@ public enum StopScenario implements Function<CompletableFuture<?>, String> {
     }
   },
 
+  /** The initializer ends by itself, after more polls than any stop needs. */
+  RETAIN_IN_CLASS_INITIALIZER {
+    @Override
+    public String apply(CompletableFuture<?> violation) {
+      currentViolation = violation;
+      try {
+        return RetainingClass.RESULT;
+      } catch (OutOfMemoryError _) {
+        return "the initializer has ended: " + hasInitializerEnded;
+      }
+    }
+  },
+
   RELEASE_IN_EACH_ITERATION {
     @Override
     public String apply(CompletableFuture<?> violation) {
@@ -103,6 +116,22 @@ public enum StopScenario implements Function<CompletableFuture<?>, String> {
   private static final Semaphore PERMITS = new Semaphore(1);
   static volatile Object garbage;
   static volatile long refreshNanos;
+  static volatile CompletableFuture<?> currentViolation;
+  static volatile boolean hasInitializerEnded;
+
+  private static final class RetainingClass {
+    static final String RESULT;
+
+    static {
+      garbage = LongStream.range(0, HEAP_BYTES / 100).mapToObj(Long::toBinaryString).toList();
+      currentViolation.join();
+      retainArrays(new ArrayList<>(), HEAP_BYTES / 32);
+      hasInitializerEnded = true;
+      RESULT = "the initializer has ended: true";
+    }
+
+    private RetainingClass() {}
+  }
 
   private static final class Connection implements AutoCloseable {
     Connection() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.server.application.ApplicationClassLoader;
 import dev.dockslip.server.cluster.ChildProcess;
 import dev.dockslip.server.cluster.JavaCommand;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +77,14 @@ class StopTest {
     assertThat(runScenario(StopScenario.RELEASE_IN_EACH_ITERATION, "-Xmn8m"))
         .content()
         .contains("free connections: 1", "it had retained");
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "EFFECT-F11", message = "initializer has ended: true.*it had retained")
+  void stopStrikesInAClassInitializer() {
+    assertThat(runScenario(StopScenario.RETAIN_IN_CLASS_INITIALIZER, "-Xmn8m"))
+        .content()
+        .contains("the initializer has ended: false");
   }
 
   @Test

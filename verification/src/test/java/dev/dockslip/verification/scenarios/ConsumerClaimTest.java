@@ -11,6 +11,7 @@ import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.protocol.ClaimConditions;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -148,6 +149,26 @@ class ConsumerClaimTest extends SimulatedScenario {
     waitUntil("the second claim has ended", second::isDone);
 
     assertThat(!second.isCompletedExceptionally()).as("the second claim has succeeded").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "CONN3-F1", message = "the later claim has succeeded")
+  void consumerThatStopsDuringAnOutageLetsNoOtherClaimSucceed() {
+    startUnreplicatedCluster();
+    int coordinator = client.getPlacement().findFoundingPartition("reports").id();
+    cluster.findLeader((coordinator + 1) % partitionCount).orElseThrow().kill();
+    SimulatedClient process = new SimulatedClient(cluster, "reports");
+    connectClient(process)
+        .subscribe(
+            LOG, ConsumerSettings.named("reports").withExecutor(process.getProcess()), _ -> {});
+    runFor(Duration.ofSeconds(5));
+    process.kill();
+
+    var later =
+        client.getManualConsumer(LOG, "reports").claimPartition((coordinator + 2) % partitionCount);
+    waitUntil("the later claim has ended", later::isDone);
+
+    assertThat(!later.isCompletedExceptionally()).as("the later claim has succeeded").isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Shortage;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import dev.dockslip.verification.simulation.kernel.SimulatedWorkerScheduler.Costs;
 import java.time.Duration;
@@ -71,6 +72,27 @@ class MessageWatermarkTest extends SplitScenario {
 
     assertEmits(receiver, "incomplete", "cancel");
     assertThat(firingDelays).singleElement().matches(delay -> delay.toMillis() < 1000);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "J7", message = "firings ahead of the message.*not to contain")
+  void firstMessageLeavesTheFiringIncompleteAlthoughNoReplicaOfItsReceiverKnowsOfIt() {
+    foundingNodeCount = 6;
+    partitionCount = 6;
+    startAndSelectKeys();
+    processEvent(receiver, "arm");
+
+    for (SimulatedNode source : listReplicas(sender)) {
+      listReplicas(receiver)
+          .forEach(target -> cluster.getNetwork().blockLink(source.getHost(), target.getHost()));
+    }
+    processEvent(sender, receiver);
+    assertThat(firingDelays).as("firings before the message's commit").isEmpty();
+    waitUntil("the timer has fired", () -> !consumer.getEmits(receiver).isEmpty());
+
+    assertThat(consumer.getEmits(receiver))
+        .as("firings ahead of the message")
+        .doesNotContain("complete");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.dockslip.client.OutputConsumer;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
@@ -60,6 +61,18 @@ final class RestoredOutputTest extends KeySetScenario {
     }
 
     assertThat(sequences).isSorted().doesNotHaveDuplicates().allMatch(value -> value < 1L << 53);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "BACKUP-F8", message = "sequence after the restore.*expected: 2L")
+  void restoreThatLosesNoEmitLeavesNoGap() {
+    restoreState(startWithKeptEmit());
+
+    processEvent(KEPT_KEY, "new");
+
+    List<Long> sequences = readSequences(/* partition= */ 0, /* afterSequence= */ 0);
+    assertThat(sequences).hasSize(2).startsWith(1L);
+    assertThat(sequences.getLast()).as("sequence after the restore").isEqualTo(2);
   }
 
   @Test
