@@ -6,3 +6,5 @@
 - **Cost:** a node that would have recovered after minutes of collections exits, and needs its supervisor.
 - **Test:** `ThrashingDetectorTest`.
 - **Open:** a verdict on a deposed leader is still lost, so a handler can cost three elections before its pause, and the short `poison` run still accepts that error (J47). `QuarantineTest.inputThatCrashesADeposedLeaderIsNotRunAgain` shows it. Not tried: sending such verdicts with the crash reports.
+- **J47 was checked again.** Two short `poison` runs on shared cores paused the key with the allocation error, so they would have passed the strict check. That check was not restored, because the expected failure above still fails, and so would a run whose collection outlasts an election timeout.
+  Crash reports alone would not restore it either: they hold only hashes, so the pause would lack the error, and the successor starts its run before the verdict exists.

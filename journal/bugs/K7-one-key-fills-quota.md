@@ -28,3 +28,6 @@ producers could get `NOT_APPLIED`, as at a full inbox, but a lagging consumer wo
 A key can also fill the last quarter without further input, from timers, messages or a batch that was already accepted
 (`timersOfOneKeyDoNotBlockAnother`, an expected failure). Three promises exclude a fix: timers and messages continue at the
 quota, no emit is dropped, and a partition at its quota refuses input.
+
+**Further designs, none of them built.** Pausing the key or holding its timers breaks the first of those promises, and slowing it only delays the full quota. Accepting its input into its inbox breaks the promised refusal at three quarters.
+What remains for a producer without source positions is a `NOT_APPLIED` that the client hides: it would keep that key's inputs, and resubmit them in order. That needs a new outcome in the protocol, and helps only until those inputs fill the producer's buffer.

@@ -8,8 +8,8 @@ nothing waits to be applied. Reads of the log had no check either. A leader that
 commit, which a blocked worker never makes.
 
 **Fix.** Both stores count their running reads in a `ReadTracker`. One that lasts 1.5 s makes the whole node avoid leadership, since it can hold
-the workers that other partitions need. The node is then not ready, and `status` names the store. A stalled leader waits at most 0.5 s for its calls,
-also if the stall is a checkpoint's.
+the workers that other partitions need. The node is then not ready, and `status` names the store. A partition that waits for such a read waits at most 0.5 s for its calls.
+At first, every stalled leader did ([NODE2-F3](NODE2-F3-stall-abandons-calls.md)).
 
 | option | verdict |
 | --- | --- |
@@ -19,6 +19,6 @@ also if the stall is a checkpoint's.
 
 **Result.** On real nodes, the longest gap was 2.3 s, and the timer was 5 ms late.
 
-**Cost.** An at-most-once call that is in flight 0.5 s after the decision ends as unknown, as in any failover. Before, a leader with a slow checkpoint waited for it.
+**Cost.** An at-most-once call that is in flight 0.5 s after the decision ends as unknown, as in any failover.
 
 **Tests.** `StateReadStallTest.leaderWithBlockedReadsHandsOver`, `ReadTrackerTest`.

@@ -26,3 +26,16 @@ deletion. Not measured.
 
 **The first scan stays open.** Bounding each step needs the key at which RocksDB stopped. `max_skippable_internal_keys` ends an iterator, but the Java binding (11.8.1) cannot read its
 `internal-key` property, and its `SstFileWriter` cannot write a range deletion. Not built: repeating a scan that hits that limit outside the partition's monitor, with clients' reads deferred meanwhile.
+
+**Failed attempt: range deletions.** [The patch](../../experiments/tombstone-ranges) writes a checkpoint with a run of 4,096 tombstones through the memtable, and covers the run
+up to its first live row. The expected failure then passes. The table is for 250,000 deletions at the head of a map, with three runs each on shared cores:
+
+| deletions per checkpoint | first scan, without and with the patch | all checkpoints, without and with it |
+| --- | --- | --- |
+| 250,000 | 59 to 90 ms; 0.2 to 0.3 ms | 53 to 108 ms; 204 to 233 ms |
+| 10,000 | 58 to 84 ms; 0.2 to 0.5 ms | 144 to 201 ms; 297 to 370 ms |
+| 1,000 | 1 to 3 ms; 3 to 4 ms | 761 to 940 ms; 964 to 997 ms |
+
+It was not kept. The flush drops the covered tombstones, so `TombstoneCompactor` no longer counts them, and the deleted rows keep their space:
+`firstScanAfterARestartPassesFewTombstones` fails. Such checkpoints also take two to four times as long, which fired timer hints would cause under any load with many timers.
+A next attempt should count the rows under each range, and apply only to maps.

@@ -515,6 +515,11 @@ public final class Partition implements ReplicaListener, Replica.RoundParticipan
   }
 
   @Override
+  public boolean probeProgress() {
+    return engine.probeProgress();
+  }
+
+  @Override
   public @Nullable String describeWait() {
     if (engine.getCheckpointWaitNanos() > 0) {
       return "changes wait for a checkpoint";

@@ -19,6 +19,7 @@ import dev.dockslip.protocol.message.Request;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.storage.disk.ReadTracker;
 import dev.dockslip.storage.state.PartitionStore;
 import dev.dockslip.storage.state.RowCache;
 import dev.dockslip.storage.state.RowLoad;
@@ -66,6 +67,10 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong mailboxRequestBytes = new AtomicLong();
   private final RowLoader rowLoader;
+
+  /** Has this partition's loads, and the probes of its mailbox. */
+  private final ReadTracker progressTracker = new ReadTracker();
+
   private final Runnable wakeAction;
   private final AdmissionPermits.Holder permit;
   private volatile long leaderQueuedBytes;
@@ -231,6 +236,15 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
     return time == null || eventLoop.getNanoTime() - time.endNanos() > MAX_CHECKPOINT_AGE_NANOS
         ? 0
         : time.meanNanos();
+  }
+
+  /** See {@link Partition#probeProgress}. Only for the event loop. */
+  boolean probeProgress() {
+    if (!progressTracker.tryAdvanceEpoch()) {
+      return false;
+    }
+    post(progressTracker.startRead()::finishRead);
+    return true;
   }
 
   void wakeIfDue(long nowNanos) {
@@ -446,7 +460,18 @@ final class PartitionEngine implements PartitionWorker, ReplicatedRows.Listener 
 
   @Override
   public boolean runLoad(RowLoad load, Runnable completion) {
-    return rowLoader.runLoad(load, () -> post(completion));
+    ReadTracker.Epoch epoch = progressTracker.startRead();
+    boolean hasEnded =
+        rowLoader.runLoad(
+            load,
+            () -> {
+              epoch.finishRead();
+              post(completion);
+            });
+    if (hasEnded) {
+      epoch.finishRead();
+    }
+    return hasEnded;
   }
 
   private void recordCheckpointTime(long startNanos) {

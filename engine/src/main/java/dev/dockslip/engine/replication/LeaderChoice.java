@@ -23,7 +23,9 @@ final class LeaderChoice {
   /** A preparation is cancelled once its transfer has had no ready target for this long. */
   private static final long TARGET_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Half a second, in which a stalled leader may still commit the results of its calls. */
+  /**
+   * Half a second, in which a leader whose read blocks may still commit the results of its calls.
+   */
   private static final int MAX_STALLED_PREPARATION_TICKS = 10;
 
   /**
@@ -138,7 +140,9 @@ final class LeaderChoice {
 
   /** {@code isReplaying} tells whether this leader advances through its log after a start. */
   void tick(ReplicaListener stateMachine, boolean isReplaying) {
-    stalledTickCount = raft.isLeader() && isStalled(stateMachine) ? stalledTickCount + 1 : 0;
+    // A leader that waits for a checkpoint, or beside a blocked read, can still commit results.
+    boolean isBlocked = raft.isLeader() && host.hasStalledRead() && !stateMachine.probeProgress();
+    stalledTickCount = isBlocked ? stalledTickCount + 1 : 0;
     if (host.slowNodeDetector.hasSteppedDown()) {
       raft.stepDown();
     }

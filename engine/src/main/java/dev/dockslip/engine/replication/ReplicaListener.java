@@ -77,6 +77,14 @@ public interface ReplicaListener {
     return false;
   }
 
+  /**
+   * Returns whether the worker has responded and the loads of rows have ended since the previous
+   * success. Called once per tick while a read of this node blocks, possibly of another partition.
+   */
+  default boolean probeProgress() {
+    return false;
+  }
+
   /** Returns the work that the state machine has, and what that waits for, or null. */
   default @Nullable String describeWait() {
     return null;

@@ -2,10 +2,13 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads of the leader's state store block, while its log and its followers keep working. */
@@ -50,6 +53,43 @@ class StateReadStallTest extends SimulatedScenario {
   }
 
   @Test
+  void blockedPartitionDoesNotWaitForItsCalls() {
+    startCluster();
+    startSlowCall("caller");
+
+    findLeader().stallStateReads(TimeUnit.MINUTES.toNanos(1));
+    var outcomes = createNames("cold", 40).stream().map(key -> submitEvent(key, "event")).toList();
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(outcomes).allMatch(outcome -> outcome.isDone());
+  }
+
+  @Test
+  void blockedReadOfAnotherPartitionLeavesNoCallUnknown() {
+    partitionCount = 6;
+    textPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
+    startCluster();
+    runFor(Duration.ofSeconds(15));
+    SimulatedNode stalled = findLeader();
+    int otherId =
+        IntStream.range(1, partitionCount)
+            .filter(id -> stalled.getLeadingTerm(id) != 0)
+            .findFirst()
+            .orElseThrow();
+    String callerKey = findKey(otherId);
+    startSlowCall(callerKey);
+
+    stalled.stallStateReads(TimeUnit.MINUTES.toNanos(1));
+    var outcome = submitEvent(findKey(0), "event");
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(outcome).isDone();
+    assertThat(findLeader()).isNotEqualTo(stalled);
+    assertEmits(callerKey, "sent");
+    assertThat(stalled.getLeadingTerm(otherId)).isZero();
+  }
+
+  @Test
   void stallIsReportedWithItsCauseAfterFiveSeconds() {
     startCluster();
     processEvents(createNames("before", 40), "event");
@@ -71,5 +111,29 @@ class StateReadStallTest extends SimulatedScenario {
         .containsExactly("partitions [0]: requests are queued", READ_STALL);
     awaitProcessed(outcomes);
     assertThat(lastLeader.sampleStalls()).isEmpty();
+  }
+
+  private String findKey(int partition) {
+    return createNames("key", 100).stream()
+        .filter(key -> client.getPlacement().findPartition(key).id() == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void startSlowCall(String key) {
+    services.latency = Duration.ofSeconds(6);
+    eventHandler =
+        (context, _) -> {
+          if (context.key().equals(key)) {
+            try {
+              context.call("text", TEXTS, key);
+              context.emit(LOG, "sent");
+            } catch (CallOutcomeUnknownException _) {
+              context.emit(LOG, "unknown");
+            }
+          }
+        };
+    var _ = submitEvent(key, "event");
+    waitUntil("the call is in flight", () -> !services.getAttempts().isEmpty());
   }
 }

@@ -2,6 +2,8 @@ package dev.dockslip.verification.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.api.CallOutcomeUnknownException;
+import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.api.ValueState;
 import dev.dockslip.client.Outcome;
 import dev.dockslip.engine.NodeSettings;
@@ -24,6 +26,7 @@ class StateStoreStallTest extends SimulatedScenario {
 
   @BeforeEach
   void startClusterWithFrequentCheckpoints() {
+    textPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
     nodeSettings =
         new NodeSettings(
             /* maxDirtyBytes= */ 128 << 10,
@@ -56,6 +59,40 @@ class StateStoreStallTest extends SimulatedScenario {
     assertThat(findLeader().getLeadingTerm(0)).isEqualTo(term);
     waitUntil("the preferred leader returns", () -> findLeader().equals(stalled));
     assertThat(KEYS).allSatisfy(key -> assertThat(readCount(key)).isEqualTo(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handoverDuringAStalledCheckpointLeavesNoCallUnknown(boolean isShutdown) {
+    services.latency = Duration.ofSeconds(6);
+    eventHandler =
+        (context, event) -> {
+          if (!context.key().equals("caller")) {
+            context.state(TEXT).set(event);
+            return;
+          }
+          try {
+            context.call("text", TEXTS, context.key());
+            context.emit(LOG, "sent");
+          } catch (CallOutcomeUnknownException _) {
+            context.emit(LOG, "unknown");
+          }
+        };
+    var _ = submitEvent("caller", "event");
+    waitUntil("the call is in flight", () -> !services.getAttempts().isEmpty());
+    SimulatedNode stalled = findLeader();
+    stalled.stallStateStore(TimeUnit.MINUTES.toNanos(1));
+    if (isShutdown) {
+      stalled.startHandover();
+    }
+    Instant startTime = getTrueTime();
+
+    processEvents(KEYS, createRandomText(10_000));
+
+    assertThat(Duration.between(startTime, getTrueTime()))
+        .isLessThan(services.latency.plusSeconds(1));
+    assertThat(findLeader()).isNotEqualTo(stalled);
+    assertEmits("caller", "sent");
   }
 
   @ParameterizedTest
