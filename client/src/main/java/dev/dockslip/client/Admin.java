@@ -416,9 +416,19 @@ public final class Admin {
     return readLosses(listPartitions(), List.of())
         .thenCompose(
             senders ->
-                readLosses(List.copyOf(senders.keySet()), LossReport.listRecoveryIds(senders))
-                    .thenApply(
-                        receivers -> LossReport.create(router.getPlacement(), senders, receivers)));
+                readAncestorOutboxes(List.copyOf(senders.keySet()))
+                    .thenCompose(
+                        outboxes ->
+                            readLosses(
+                                    List.copyOf(outboxes.keySet()),
+                                    LossReport.listRecoveryIds(senders))
+                                .thenApply(
+                                    receivers ->
+                                        LossReport.create(
+                                            router.getPlacement(),
+                                            senders,
+                                            receivers,
+                                            outboxes.values()))));
   }
 
   /**
@@ -440,23 +450,42 @@ public final class Admin {
             router.call(createStatusRequest(partition), Response.PartitionStatus.class, timeout));
   }
 
-  /** Omits the partitions that do not answer within the request timeout. */
   private CompletableFuture<Map<Integer, Response.PartitionLoss>> readLosses(
       List<Integer> partitions, List<Integer> recoveryIds) {
-    Map<Integer, Response.PartitionLoss> losses = new ConcurrentSkipListMap<>();
+    return collectAnswers(
+        partitions,
+        partition ->
+            router.call(new Request.GetLoss(partition, recoveryIds), Response.PartitionLoss.class));
+  }
+
+  private CompletableFuture<Map<Integer, Response.AncestorOutboxes>> readAncestorOutboxes(
+      List<Integer> partitions) {
+    return collectAnswers(
+        partitions,
+        partition ->
+            router.getPlacement().formatVersion() < Request.GetAncestorOutboxes.MIN_FORMAT_VERSION
+                ? CompletableFuture.completedFuture(new Response.AncestorOutboxes(List.of()))
+                : router.call(
+                    new Request.GetAncestorOutboxes(partition), Response.AncestorOutboxes.class));
+  }
+
+  /** Omits the partitions that do not answer within the request timeout. */
+  private <T> CompletableFuture<Map<Integer, T>> collectAnswers(
+      List<Integer> partitions, IntFunction<CompletableFuture<T>> query) {
+    Map<Integer, T> answers = new ConcurrentSkipListMap<>();
     return callPartitions(
             partitions,
             partition ->
-                router
-                    .call(new Request.GetLoss(partition, recoveryIds), Response.PartitionLoss.class)
-                    .thenAccept(loss -> losses.put(partition, loss))
+                query
+                    .apply(partition)
+                    .thenAccept(answer -> answers.put(partition, answer))
                     .exceptionallyCompose(
                         failure ->
                             failure.getCause() instanceof DockslipException cause
                                     && cause.getReason() == DockslipException.Reason.TIMEOUT
                                 ? CompletableFuture.completedFuture(null)
                                 : CompletableFuture.failedFuture(failure)))
-        .thenApply(done -> losses);
+        .thenApply(done -> answers);
   }
 
   /**

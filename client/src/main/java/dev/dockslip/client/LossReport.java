@@ -4,6 +4,7 @@ import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
    *     again
    * @param repeatableMessageCount the delivered messages whose sending it has lost. Their receivers
    *     get them a second time if the invocations run again
+   * @param maxLostChildMessageCount if it was recovered from before a split whose child has kept
+   *     its keys, an upper bound on the messages that those keys had sent before the split and
+   *     that are lost. No {@code lostMessageCount} includes them
    */
   public record PartitionLoss(
       int partition,
@@ -31,7 +35,8 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
       Instant lostAfter,
       Instant recoveredAt,
       long lostMessageCount,
-      long repeatableMessageCount) {}
+      long repeatableMessageCount,
+      long maxLostChildMessageCount) {}
 
   /**
    * Compares two rounds of responses, by partition. The second is from the first one's partitions.
@@ -39,7 +44,10 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
   static LossReport create(
       Placement placement,
       Map<Integer, Response.PartitionLoss> senders,
-      Map<Integer, Response.PartitionLoss> receivers) {
+      Map<Integer, Response.PartitionLoss> receivers,
+      Collection<Response.AncestorOutboxes> ancestorOutboxes) {
+    List<Response.OutboxEnd> outboxEnds =
+        ancestorOutboxes.stream().flatMap(outboxes -> outboxes.ends().stream()).toList();
     List<PartitionLoss> losses = new ArrayList<>();
     receivers.forEach(
         (partition, loss) -> {
@@ -51,7 +59,8 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
                     Instant.ofEpochMilli(loss.startTime()),
                     Instant.ofEpochMilli(loss.endTime()),
                     countLostMessages(partition, loss, senders),
-                    countRepeatableMessages(placement, partition, loss, receivers)));
+                    countRepeatableMessages(placement, partition, loss, receivers),
+ countMaxLostChildMessages(placement, partition, loss, receivers, outboxEnds)));
           }
         });
     return new LossReport(
@@ -104,9 +113,7 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
     for (Map.Entry<Integer, Response.PartitionLoss> receiver : receivers.entrySet()) {
       int targetId = placement.getFoundingAncestor(placement.getGroup(receiver.getKey())).id();
       for (Response.MessageFlow received : receiver.getValue().received()) {
-        if (received.partition() == partition
-            && received.recoveryId() >= sender.firstRecoveryId()
-            && received.recoveryId() < sender.recoveryId()) {
+        if (received.partition() == partition && mayHaveLostEnd(sender, received.recoveryId())) {
           long sentSequence =
               findFlow(sender.sent(), targetId, received.recoveryId()).lastSequence();
           countsByOutbox.merge(
@@ -117,6 +124,43 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
       }
     }
     return countsByOutbox.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * Counts the positions up to a lost cutover that the sender has lost and that a receiver lacks.
+   * Only the lost log tells which keys have sent those messages, and to which.
+   */
+  private static long countMaxLostChildMessages(
+      Placement placement,
+      int partition,
+      Response.PartitionLoss sender,
+      Map<Integer, Response.PartitionLoss> receivers,
+      List<Response.OutboxEnd> outboxEnds) {
+    Map<List<Integer>, Long> countsByOutbox = new HashMap<>();
+    for (Response.OutboxEnd end : outboxEnds) {
+      if (end.senderId() != partition || !mayHaveLostEnd(sender, end.recoveryId())) {
+        continue;
+      }
+      long sentSequence = findFlow(sender.sent(), end.targetId(), end.recoveryId()).lastSequence();
+      receivers.forEach(
+          (receiverId, receiver) -> {
+            if (placement.getFoundingAncestor(placement.getGroup(receiverId)).id()
+                == end.targetId()) {
+              long receivedSequence =
+                  findFlow(receiver.received(), partition, end.recoveryId()).lastSequence();
+              countsByOutbox.merge(
+                  List.of(end.targetId(), end.recoveryId()),
+                  Math.max(0, end.lastSequence() - Math.max(sentSequence, receivedSequence)),
+                  Math::max);
+            }
+          });
+    }
+    return countsByOutbox.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns whether the outboxes with {@code outboxRecoveryId} were open in the lost interval. */
+  private static boolean mayHaveLostEnd(Response.PartitionLoss sender, int outboxRecoveryId) {
+    return outboxRecoveryId >= sender.firstRecoveryId() && outboxRecoveryId < sender.recoveryId();
   }
 
   private static Response.MessageFlow findFlow(

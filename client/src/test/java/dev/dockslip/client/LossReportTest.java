@@ -33,7 +33,7 @@ class LossReportTest {
             List.of(new Placement.Member(1, "peer:1", "client:1")),
             /* partitionCount= */ 2,
             /* replicaCount= */ 1);
-    LossReport report = LossReport.create(placement, losses, losses);
+    LossReport report = LossReport.create(placement, losses, losses, List.of());
 
     assertThat(report.partitions())
         .singleElement()

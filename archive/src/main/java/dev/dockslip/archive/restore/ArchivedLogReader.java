@@ -42,6 +42,9 @@ public final class ArchivedLogReader {
 
   private final AtomicInteger cachedRangeCount = new AtomicInteger();
 
+  /** Saves a scan the listings of the other timelines. */
+  private volatile @Nullable StreamId lastDiscardedStream;
+
   public ArchivedLogReader(Archive archive) {
     this.archive = archive;
   }
@@ -87,6 +90,27 @@ public final class ArchivedLogReader {
             predecessor.id().recoveryId(),
             index,
             isInHistory);
+  }
+
+  /** Returns the entry at {@code index} of any timeline's stream with {@code recoveryId}. */
+  public @Nullable Entry readDiscardedEntry(int partition, int recoveryId, long index)
+      throws IOException {
+    StreamId last = lastDiscardedStream;
+    if (last != null && last.partition() == partition && last.recoveryId() == recoveryId) {
+      Entry entry = readFromStream(last, index);
+      if (entry != null) {
+        return entry;
+      }
+    }
+    for (long timelineId : archive.listTimelineIds().reversed()) {
+      StreamId id = new StreamId(timelineId, partition, recoveryId);
+      Entry entry = readFromStream(id, index);
+      if (entry != null) {
+        lastDiscardedStream = id;
+        return entry;
+      }
+    }
+    return null;
   }
 
   /** Finds the newest stream of an earlier timeline that {@code id} is proven to continue. */

@@ -97,6 +97,14 @@ public final class NodeArchive implements LogArchive {
   }
 
   @Override
+  public CompletableFuture<Optional<Entry>> readDiscardedEntry(
+      int partition, int recoveryId, long index) {
+    return environment.runRequest(
+        environment.journalExecutor(),
+        () -> Optional.ofNullable(logReader.readDiscardedEntry(partition, recoveryId, index)));
+  }
+
+  @Override
   public CompletableFuture<Long> findLastTimelineId() {
     return runQuery(archive::findLastTimelineId);
   }

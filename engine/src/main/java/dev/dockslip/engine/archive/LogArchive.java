@@ -36,6 +36,9 @@ public interface LogArchive {
   CompletableFuture<Optional<Entry>> readEntry(
       long timelineId, Placement.Partition group, int recoveryId, long index);
 
+  /** Reads an entry that any timeline has uploaded under {@code recoveryId}, which has ended. */
+  CompletableFuture<Optional<Entry>> readDiscardedEntry(int partition, int recoveryId, long index);
+
   /** Finds the highest timeline in which a cluster has run, or 0 if there is none. */
   CompletableFuture<Long> findLastTimelineId();
 

@@ -1,5 +1,6 @@
 package dev.dockslip.engine.partition;
 
+import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.engine.replication.Replica;
 import dev.dockslip.engine.split.Ancestry;
 import dev.dockslip.protocol.Placement;
@@ -8,6 +9,7 @@ import dev.dockslip.protocol.message.FrameCodec;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.protocol.transport.EventLoop;
 import dev.dockslip.raft.Entry;
+import dev.dockslip.raft.Terms;
 import dev.dockslip.storage.log.LogWindow;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -85,8 +87,21 @@ final class AncestorLogs {
     Ancestry.Ancestor ancestor = ancestry.findAncestor(recordIndex);
     Placement.Partition partition =
         services.placementSupplier().get().getGroup(ancestor.partitionId());
-    askNextReplica(
-        new Query(partition, recordIndex - ancestor.recordIndexOffset(), onResult, onUnavailable));
+    long index = recordIndex - ancestor.recordIndexOffset();
+    Ancestry.CutoverPoint point = ancestry.findCutoverPoint(partition.id());
+    if (point == null
+        || !GroupHistory.hasDiscardedEntry(partition, Terms.getRecoveryId(point.term()), index)) {
+      askNextReplica(new Query(partition, index, onResult, onUnavailable));
+      return;
+    }
+    // The ancestor's replicas have another entry at this index.
+    var _ =
+        replica
+            .readDiscardedEntry(partition.id(), Terms.getRecoveryId(point.term()), index)
+            .whenComplete(
+                (entry, failure) ->
+                    eventLoop.execute(
+                        failure == null ? () -> onResult.accept(entry.orElse(null)) : onUnavailable));
   }
 
   void handleResponse(int nodeId, SplitMessage.EntryResponse response) {

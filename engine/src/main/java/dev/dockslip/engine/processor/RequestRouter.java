@@ -21,6 +21,7 @@ import dev.dockslip.engine.output.ConsumerGroups;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.output.Subscriptions;
 import dev.dockslip.engine.recovery.RecoveryLoss;
+import dev.dockslip.engine.split.Ancestry;
 import dev.dockslip.engine.timer.KnownClients;
 import dev.dockslip.protocol.message.Frame;
 import dev.dockslip.protocol.message.FrameCodec;
@@ -182,6 +183,10 @@ final class RequestRouter {
             context.respondAfterCommit(
                 caller,
                 RecoveryLoss.createReport(context, streams.getOutboxes(), query.recoveryIds()));
+        case Request.GetAncestorOutboxes _ ->
+            context.respondAfterCommit(
+                caller,
+                new Response.AncestorOutboxes(Ancestry.load(context.journal()).listOutboxEnds()));
         case Request.EnableCalls enable ->
             runCommand(caller, () -> RecoveryLoss.acceptLoss(context, enable.recoveryId()));
         case Request.GetPartitionStatus _ ->

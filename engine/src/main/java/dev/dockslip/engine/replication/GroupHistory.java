@@ -34,6 +34,20 @@ public final class GroupHistory {
     return false;
   }
 
+  /**
+   * Returns whether a recovery of {@code group} has discarded the entry at {@code index} of a log
+   * whose terms had reached {@code recoveryId}. A restore discards no entry that a child needs.
+   */
+  public static boolean hasDiscardedEntry(Placement.Partition group, int recoveryId, long index) {
+    Set<Integer> logIds = listContinuedIds(group, recoveryId);
+    Set<Integer> continuedIds = listContinuedIds(group, group.getLastRecoveryId());
+    // The logs diverge at the first recovery that only one of them has had.
+    return group.recoveries().stream()
+        .filter(recovery -> recovery.sourceId() != 0 && index > recovery.lastIndex())
+        .anyMatch(
+            recovery -> logIds.contains(recovery.id()) != continuedIds.contains(recovery.id()));
+  }
+
   /** Returns {@code recoveryId}, and the earlier ones from which a log with that id descends. */
   public static Set<Integer> listContinuedIds(Placement.Partition group, int recoveryId) {
     Set<Integer> ids = new HashSet<>(Set.of(recoveryId));

@@ -579,6 +579,12 @@ final class PartitionReplica implements Replica, ProposalBatcher.Proposer {
   }
 
   @Override
+  public CompletableFuture<Optional<Entry>> readDiscardedEntry(
+      int ancestorId, int recoveryId, long index) {
+    return archiver.readDiscardedEntry(ancestorId, recoveryId, index);
+  }
+
+  @Override
   public LogWindow openCommittedWindow(long firstIndex, long lastIndex) {
     return journal.openWindow(firstIndex, Math.min(lastIndex, raft.getCommitIndex()));
   }

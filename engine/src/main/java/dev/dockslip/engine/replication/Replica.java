@@ -63,6 +63,12 @@ public interface Replica {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /** Like {@link #readArchivedEntry}, from an ancestor's log that had {@code recoveryId}. */
+  default CompletableFuture<Optional<Entry>> readDiscardedEntry(
+      int ancestorId, int recoveryId, long index) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /**
    * Returns whether this replica leads in {@code term} and a majority has answered a heartbeat so
    * recently that no other leader holds a lease, given bounded clock drift. A successor may already

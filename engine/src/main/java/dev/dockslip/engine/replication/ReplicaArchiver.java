@@ -110,6 +110,13 @@ final class ReplicaArchiver implements UploadSource {
         timelineId, host.placement.getGroup(partition), Terms.getRecoveryId(raft.getTerm()), index);
   }
 
+  /** See {@link Replica#readDiscardedEntry}. */
+  CompletableFuture<Optional<Entry>> readDiscardedEntry(int ancestorId, int recoveryId, long index) {
+    return archive == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : archive.readDiscardedEntry(ancestorId, recoveryId, index);
+  }
+
   /**
    * Returns whether this replica holds the lease, but may have had a successor at {@code nanos}.
    */

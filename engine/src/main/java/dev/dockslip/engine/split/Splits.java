@@ -7,10 +7,13 @@ import dev.dockslip.engine.input.ProducerRow;
 import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.RowChange;
 import dev.dockslip.engine.journal.Table;
+import dev.dockslip.engine.message.Outbox;
 import dev.dockslip.engine.output.StreamRow;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Request;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.message.SplitMessage;
 import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayList;
@@ -335,10 +338,30 @@ public final class Splits {
     childRows.add(
         new RowChange(
             Ancestry.ROW_KEY,
-            lineage.ancestry().createForChild(parent, recoveryId, cutover.sharedBytes()).encode(),
+            lineage.ancestry().createForChild(parent, recoveryId, cutover.sharedBytes(), createCutoverPoint(streams)).encode(),
             /* isPrefix= */ false));
     childRows.add(StreamHolds.createRow(recoveryId, holds.describeChildHolds(cutover)));
     return childRows;
+  }
+
+  private Ancestry.@Nullable CutoverPoint createCutoverPoint(Map<String, StreamRow> streams) {
+    if (host.getPlacement().formatVersion() < Request.GetAncestorOutboxes.MIN_FORMAT_VERSION) {
+      return null;
+    }
+    List<Response.OutboxEnd> ends = new ArrayList<>();
+    streams.forEach(
+        (name, stream) -> {
+          if (Streams.isOutbox(name)) {
+            long id = Streams.getOutboxId(name);
+            ends.add(
+                new Response.OutboxEnd(
+                    host.getPartitionId(),
+                    Outbox.getPartition(id),
+                    (int) Outbox.getRecoveryId(id),
+                    stream.getLastSequence()));
+          }
+        });
+    return new Ancestry.CutoverPoint(host.getPartitionId(), host.getTerm(), ends);
   }
 
   private SortedMap<String, StreamRow> loadStreams() {

@@ -72,6 +72,17 @@ final class RecoveryFormats {
               RecoveryFormats::writeLoss,
               RecoveryFormats::readLoss),
           new MessageFormat<>(
+              108,
+              Request.GetAncestorOutboxes.class,
+              (request, writer) -> writer.writeVarint(request.partition()),
+              reader -> new Request.GetAncestorOutboxes(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              232,
+              Response.AncestorOutboxes.class,
+              (outboxes, writer) -> writer.writeList(outboxes.ends(), Response.OutboxEnd::writeTo),
+              reader ->
+                  new Response.AncestorOutboxes(reader.readList(Response.OutboxEnd::readFrom))),
+          new MessageFormat<>(
               230,
               Response.RecoveryPlan.class,
               RecoveryFormats::writePlan,

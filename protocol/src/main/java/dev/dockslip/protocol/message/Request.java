@@ -635,6 +635,11 @@ public sealed interface Request extends Message {
    */
   record GetLoss(int partition, List<Integer> recoveryIds) implements ToPartition {}
 
+  /** Answered by {@link Response.AncestorOutboxes}. */
+  record GetAncestorOutboxes(int partition) implements ToPartition {
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
   /**
    * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes
    * calls again. Answered by {@link Response.Done}, or by {@code CONFLICT} after a later one.

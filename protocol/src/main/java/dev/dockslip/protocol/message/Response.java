@@ -1,5 +1,7 @@
 package dev.dockslip.protocol.message;
 
+import dev.dockslip.protocol.ByteReader;
+import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Deployment;
 import dev.dockslip.protocol.Placement;
 import java.util.List;
@@ -628,6 +630,32 @@ public sealed interface Response extends Message {
       long lastSequence,
       long acknowledgedSequence,
       long skippedCount) {}
+
+  /** How far the outboxes of a child's ancestors reached when they gave its keys away. */
+  record AncestorOutboxes(List<OutboxEnd> ends) implements Response {}
+
+  /**
+   * The last sequence of an outbox at a cutover.
+   *
+   * @param recoveryId the sender's, when it created the outbox
+   */
+  record OutboxEnd(int senderId, int targetId, int recoveryId, long lastSequence) {
+    public static OutboxEnd readFrom(ByteReader reader) {
+      return new OutboxEnd(
+          reader.readVarintAsInt(),
+          reader.readVarintAsInt(),
+          reader.readVarintAsInt(),
+          reader.readVarint());
+    }
+
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeVarint(senderId)
+          .writeVarint(targetId)
+          .writeVarint(recoveryId)
+          .writeVarint(lastSequence);
+    }
+  }
 
   /** The calls of a node, for each service of its application. */
   record Services(List<ServiceSample> services) implements Response {}

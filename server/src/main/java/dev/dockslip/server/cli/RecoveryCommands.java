@@ -52,6 +52,11 @@ final class RecoveryCommands {
                     loss.recoveredAt(),
                     loss.lostMessageCount(),
                     loss.repeatableMessageCount()));
+        if (loss.maxLostChildMessageCount() > 0) {
+          lines.add(
+              "Partition %d has also lost a split whose child has kept its keys. Up to %d further messages, which those keys had sent before the split, are lost, and resent events do not send them again."
+                  .formatted(loss.partition(), loss.maxLostChildMessageCount()));
+        }
       }
       String error = null;
       if (!report.unavailablePartitions().isEmpty()) {
