@@ -26,8 +26,8 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
    * @param repeatableMessageCount the delivered messages whose sending it has lost. Their receivers
    *     get them a second time if the invocations run again
    * @param maxLostChildMessageCount if it was recovered from before a split whose child has kept
-   *     its keys, an upper bound on the messages that those keys had sent before the split and
-   *     that are lost. No {@code lostMessageCount} includes them
+   *     its keys, an upper bound on the messages that those keys had sent before the split and that
+   *     are lost. No {@code lostMessageCount} includes them
    */
   public record PartitionLoss(
       int partition,
@@ -60,7 +60,7 @@ public record LossReport(List<PartitionLoss> partitions, List<Integer> unavailab
                     Instant.ofEpochMilli(loss.endTime()),
                     countLostMessages(partition, loss, senders),
                     countRepeatableMessages(placement, partition, loss, receivers),
- countMaxLostChildMessages(placement, partition, loss, receivers, outboxEnds)));
+                    countMaxLostChildMessages(placement, partition, loss, receivers, outboxEnds)));
           }
         });
     return new LossReport(

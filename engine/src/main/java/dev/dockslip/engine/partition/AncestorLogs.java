@@ -101,7 +101,9 @@ final class AncestorLogs {
             .whenComplete(
                 (entry, failure) ->
                     eventLoop.execute(
-                        failure == null ? () -> onResult.accept(entry.orElse(null)) : onUnavailable));
+                        failure == null
+                            ? () -> onResult.accept(entry.orElse(null))
+                            : onUnavailable));
   }
 
   void handleResponse(int nodeId, SplitMessage.EntryResponse response) {

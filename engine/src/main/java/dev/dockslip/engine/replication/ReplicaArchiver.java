@@ -111,7 +111,8 @@ final class ReplicaArchiver implements UploadSource {
   }
 
   /** See {@link Replica#readDiscardedEntry}. */
-  CompletableFuture<Optional<Entry>> readDiscardedEntry(int ancestorId, int recoveryId, long index) {
+  CompletableFuture<Optional<Entry>> readDiscardedEntry(
+      int ancestorId, int recoveryId, long index) {
     return archive == null
         ? CompletableFuture.completedFuture(Optional.empty())
         : archive.readDiscardedEntry(ancestorId, recoveryId, index);

@@ -93,15 +93,16 @@ public record Ancestry(
   }
 
   byte[] encode() {
-    ByteWriter row = new ByteWriter()
-        .writeList(
-            ancestors,
-            (ancestor, writer) ->
-                writer
-                    .writeVarint(ancestor.partitionId())
-                    .writeVarint(ancestor.recordIndexOffset()))
-        .writeVarint(recoveryId)
-        .writeVarint(sharedBytes);
+    ByteWriter row =
+        new ByteWriter()
+            .writeList(
+                ancestors,
+                (ancestor, writer) ->
+                    writer
+                        .writeVarint(ancestor.partitionId())
+                        .writeVarint(ancestor.recordIndexOffset()))
+            .writeVarint(recoveryId)
+            .writeVarint(sharedBytes);
     if (!cutoverPoints.isEmpty()) {
       row.writeList(cutoverPoints, CutoverPoint::writeTo);
     }

@@ -338,7 +338,11 @@ public final class Splits {
     childRows.add(
         new RowChange(
             Ancestry.ROW_KEY,
-            lineage.ancestry().createForChild(parent, recoveryId, cutover.sharedBytes(), createCutoverPoint(streams)).encode(),
+            lineage
+                .ancestry()
+                .createForChild(
+                    parent, recoveryId, cutover.sharedBytes(), createCutoverPoint(streams))
+                .encode(),
             /* isPrefix= */ false));
     childRows.add(StreamHolds.createRow(recoveryId, holds.describeChildHolds(cutover)));
     return childRows;

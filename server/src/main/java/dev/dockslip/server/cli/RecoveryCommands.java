@@ -54,7 +54,7 @@ final class RecoveryCommands {
                     loss.repeatableMessageCount()));
         if (loss.maxLostChildMessageCount() > 0) {
           lines.add(
-              "Partition %d has also lost a split whose child has kept its keys. Up to %d further messages, which those keys had sent before the split, are lost, and resent events do not send them again."
+              "Partition %d has also lost a split whose child has kept its keys. Up to %d further messages, which those keys had sent before the split, are lost, and resent events do not send them again. Nor do they repeat those keys' lost emits."
                   .formatted(loss.partition(), loss.maxLostChildMessageCount()));
         }
       }

@@ -80,6 +80,17 @@ final class IntactChildTest extends SplitScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "OPS5-F1", message = "emits of the child's key")
+  void unreadEmitOfTheChildsKeyIsKept() {
+    recoverWithArchiveAndResend(MOVED_KEY, OTHER_KEPT_KEY);
+
+    var _ = startConsumer();
+    waitUntil("the later emit arrives", () -> consumer.getEmits(MOVED_KEY).contains(""));
+
+    assertThat(consumer.getEmits(MOVED_KEY)).as("emits of the child's key").contains(OTHER_KEPT_KEY);
+  }
+
+  @Test
   void childDropsARepeatedMessageFromBeforeTheSplit() {
     recoverWithArchiveAndResend(KEPT_KEY, OTHER_MOVED_KEY);
 
@@ -97,6 +108,7 @@ final class IntactChildTest extends SplitScenario {
     recoverParent(copies);
     enableCalls();
     sendMessage("resent", sender, receiver);
+    sendMessage("later", MOVED_KEY, "");
   }
 
   private void startOnThreeNodes() {
