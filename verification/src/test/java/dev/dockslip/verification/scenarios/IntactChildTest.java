@@ -87,7 +87,9 @@ final class IntactChildTest extends SplitScenario {
     var _ = startConsumer();
     waitUntil("the later emit arrives", () -> consumer.getEmits(MOVED_KEY).contains(""));
 
-    assertThat(consumer.getEmits(MOVED_KEY)).as("emits of the child's key").contains(OTHER_KEPT_KEY);
+    assertThat(consumer.getEmits(MOVED_KEY))
+        .as("emits of the child's key")
+        .contains(OTHER_KEPT_KEY);
   }
 
   @Test
