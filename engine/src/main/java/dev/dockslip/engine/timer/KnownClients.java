@@ -171,7 +171,8 @@ public final class KnownClients {
     KnownClient client = getOrAddClient(request.clientId());
     if (!request.isRelayed()) {
       attachClient(client, caller);
-    } else if (client.isConnected()) {
+    } else if (client.isConnected() && !client.isSilent) {
+      // A connection whose link drops all packets stays open, so only answers make a relay stale.
       return;
     } else if (client.isSilent && client.awaitedNanos != null) {
       // The client is alive, and is not to be forgotten while it holds the input.

@@ -62,13 +62,16 @@ class LateRegistrationTest extends SimulatedScenario {
 
   @Test
   void knownClientIsNotForgottenWhileItHoldsInputAndReachesAFollower() {
-    processEvent(KEY, "PT90S");
+    List<String> keys = createNames(KEY, 300);
+    for (int index = 0; index < keys.size(); index++) {
+      processEvent(keys.get(index), Duration.ofMillis(60_000 + 100 * index).toString());
+    }
     cluster.getNetwork().blockLink(CLIENT_HOST, findLeader().getHost());
 
-    var _ = submitEvent(KEY, "ping");
-    waitUntil("the timer has fired", () -> !firings.isEmpty());
+    keys.forEach(key -> producer.trySubmit(Submission.of(ITEMS, key, "ping")).orElseThrow());
+    waitUntil("the timers have fired", () -> firings.size() == keys.size());
 
-    assertThat(firings.getFirst().hasCompleteInputs()).isFalse();
+    assertThat(firings).noneMatch(FiredTimer::hasCompleteInputs);
   }
 
   @Test

@@ -112,6 +112,33 @@ class MessageWatermarkTest extends SplitScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "RECORD5-F2", message = "emits after the handover")
+  void timerWaitsForAMessageThatAHandoverHasBrieflyDelayed() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    SimulatedNode successor =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(findLeader(sender)) && !node.equals(findLeader(receiver)))
+            .findFirst()
+            .orElseThrow();
+    Instant dueTime = getTrueTime().plus(TIMER_DELAY);
+    processEvent(receiver, "arm");
+    runFor(Duration.between(getTrueTime(), dueTime.minusMillis(100)));
+
+    blockMessages();
+    cluster.getNetwork().blockLink(successor.getHost(), findLeader(receiver).getHost());
+    processEvent(sender, receiver);
+    findLeader(sender).transferLeadership(findPartition(sender).id(), successor);
+    runFor(Duration.ofMillis(200));
+    cluster.getNetwork().unblockLink(successor.getHost(), findLeader(receiver).getHost());
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(consumer.getEmits(receiver))
+        .as("emits after the handover")
+        .containsExactly("cancel");
+  }
+
+  @Test
   void messageAtTheEndOfASlowBatchHoldsItsTimerForLessThanASecond() {
     startAndSelectKeys();
     sendOtherMessage();
