@@ -68,10 +68,31 @@ class LateRegistrationTest extends SimulatedScenario {
     }
     cluster.getNetwork().blockLink(CLIENT_HOST, findLeader().getHost());
 
-    keys.forEach(key -> producer.trySubmit(Submission.of(ITEMS, key, "ping")).orElseThrow());
+    for (String key : keys) {
+      var _ = submitEvent(key, "ping");
+    }
     waitUntil("the timers have fired", () -> firings.size() == keys.size());
 
     assertThat(firings).noneMatch(FiredTimer::hasCompleteInputs);
+  }
+
+  /** The first connection stays open and never answers, like one whose link drops all packets. */
+  @Test
+  void relayKeepsAClientKnownWhoseConnectionIsHalfOpen() {
+    connectToLeader()
+        .exchangeRequest(
+            new Request.RegisterClient(0, 42, /* isRegistered= */ true), Response.Done.class);
+    RawConnection relay = new RawConnection(cluster, findFollowers().getFirst());
+    processEvent(KEY, "PT66S");
+
+    for (int count = 0; count < 4; count++) {
+      runFor(Duration.ofSeconds(15));
+      relay.exchangeRequest(
+          new Request.RegisterInputs(0, 42, 0, 0, /* isRelayed= */ true), Response.Done.class);
+    }
+    waitUntil("the timer has fired", () -> !firings.isEmpty());
+
+    assertThat(firings.getFirst().hasCompleteInputs()).isFalse();
   }
 
   @Test
