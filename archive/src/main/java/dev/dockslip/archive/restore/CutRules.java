@@ -85,7 +85,7 @@ final class CutRules {
       for (Map.Entry<Integer, Long> acknowledged :
           sent.getValue().acknowledgedSequences().entrySet()) {
         int receiverId = acknowledged.getKey();
-        if (!summaries.containsKey(receiverId)) {
+        if (!isInCut(receiverId)) {
           return "partition %d sends messages to partition %d, which has not been split off"
               .formatted(partition, receiverId);
         }
@@ -110,6 +110,14 @@ final class CutRules {
       }
     }
     return null;
+  }
+
+  /** The planner can have moved an ancestor back before its cutover since the construction. */
+  private boolean isInCut(int partition) {
+    Integer parentId = parentIds.get(partition);
+    return summaries.containsKey(partition)
+        && (parentId == null
+            || (getSummary(parentId).getChildren().containsKey(partition) && isInCut(parentId)));
   }
 
   private PartitionSummary getSummary(int partition) {
