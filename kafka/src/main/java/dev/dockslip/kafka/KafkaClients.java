@@ -3,6 +3,7 @@ package dev.dockslip.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.server.config.ConfigurationException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -113,6 +114,17 @@ public class KafkaClients {
       merged.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     }
     return new KafkaProducer<>(merged);
+  }
+
+  /** Returns the shortest of the timeouts that a slow transaction can exceed. */
+  Duration getTransactionTimeout() {
+    var config = new ProducerConfig(createProducerProperties());
+    return Duration.ofMillis(
+        Math.min(
+            config.getLong(ProducerConfig.MAX_BLOCK_MS_CONFIG),
+            Math.min(
+                config.getInt(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG),
+                config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG))));
   }
 
   private Map<String, Object> createConsumerProperties() {

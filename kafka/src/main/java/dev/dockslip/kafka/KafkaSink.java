@@ -35,7 +35,7 @@ final class KafkaSink implements Connector {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSink.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
-  /** Bounds a transaction, with batches of 512 KiB, well within Kafka's transaction timeout. */
+  /** Bounds a transaction, with batches of 512 KiB. On a slow link, the writer splits it. */
   private static final int MAX_TRANSACTION_BATCH_COUNT = 64;
 
   /**

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.AdminClient;
@@ -42,12 +42,17 @@ import org.slf4j.LoggerFactory;
 final class TransactionWriter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionWriter.class);
 
+  /** How many transactions in a row, each with the same single emit, may time out. */
+  private static final int MAX_TIMEOUT_COUNT = 3;
+
   private final SinkSettings settings;
   private final String transactionalId;
   private final KafkaClients clients;
   private final Future<?> stopRequest;
   private final AdminClient admin;
   private final CursorTopic cursorTopic;
+  private final Duration transactionTimeout;
+  private final TransferLimit transactionLimit;
   private SinkCheckpoint checkpoint = SinkCheckpoint.ABSENT;
   private @Nullable SinkProducer producer;
 
@@ -56,6 +61,11 @@ final class TransactionWriter implements AutoCloseable {
 
   /** Whether that transaction deletes the repair record, which {@link #checkpoint} replaces. */
   private boolean deletesRepairRecord;
+
+  /** The only emit of the last {@link #timeoutCount} transactions, which have all timed out. */
+  private @Nullable Emitted<byte[]> timedOutEmit;
+
+  private int timeoutCount;
 
   @FunctionalInterface
   private interface Transaction {
@@ -68,6 +78,8 @@ final class TransactionWriter implements AutoCloseable {
     this.clients = clients;
     this.stopRequest = stopRequest;
     transactionalId = "dockslip/" + clusterId + "/" + settings.output() + "/" + settings.name();
+    transactionTimeout = clients.getTransactionTimeout();
+    transactionLimit = new TransferLimit(transactionTimeout);
     admin = clients.createAdmin();
     cursorTopic = new CursorTopic(settings, transactionalId, clients);
   }
@@ -90,9 +102,24 @@ final class TransactionWriter implements AutoCloseable {
     return positions;
   }
 
-  /** Commits those of {@code batches} that are not in Kafka, and returns the stored positions. */
+  /**
+   * Commits the emits of {@code batches} that are not in Kafka, and returns the stored positions.
+   * That takes several transactions if one of their size has failed.
+   *
+   * @throws CancellationException on a stop request, unless the next transaction commits them all
+   */
   Map<Integer, Position> writeBatches(List<EmitBatch<byte[]>> batches) throws InterruptedException {
-    return runTransaction(transaction -> commitBatches(transaction, batches));
+    List<EmitBatch<byte[]>> remainingBatches = new ArrayList<>(batches);
+    while (true) {
+      Map<Integer, Position> positions =
+          runTransaction(transaction -> commitBatches(transaction, remainingBatches));
+      if (remainingBatches.isEmpty()) {
+        return positions;
+      }
+      if (stopRequest.isDone()) {
+        throw new CancellationException("stopped between transactions of sink " + settings.name());
+      }
+    }
   }
 
   /** Stores the positions after which the sink continues if its checkpoint is deleted. */
@@ -236,37 +263,70 @@ final class TransactionWriter implements AutoCloseable {
     return count;
   }
 
-  private void commitBatches(SinkProducer transaction, List<EmitBatch<byte[]>> batches)
+  /** Commits the next emits of {@code remainingBatches}, and removes the complete batches. */
+  private void commitBatches(SinkProducer transaction, List<EmitBatch<byte[]>> remainingBatches)
       throws InterruptedException {
-    SortedMap<Integer, Position> nextPositions = new TreeMap<>(checkpoint.positions());
-    SortedMap<Integer, Position> previousPositions = new TreeMap<>();
-    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
-    for (EmitBatch<byte[]> batch : batches) {
-      Position previous = Position.of(batch.previousCursor());
-      Position next = Position.of(batch.getNextCursor());
-      Position stored = nextPositions.getOrDefault(batch.partition(), previous);
-      if (stored.equals(previous)) {
-        for (Emitted<byte[]> emit : batch.emits()) {
-          if (!checkpoint.hasWritten(emit)) {
-            records.add(createRecord(emit));
-          }
-        }
-        previousPositions.putIfAbsent(batch.partition(), previous);
-        nextPositions.put(batch.partition(), next);
-      } else if (!stored.equals(next)) {
-        throw new IllegalStateException(
-            "a batch of partition %d follows sequence %d, but Kafka holds sequence %d"
-                .formatted(batch.partition(), previous.sequence(), stored.sequence()));
-      }
+    EmitSelection selection =
+        EmitSelection.selectEmits(remainingBatches, checkpoint, transactionLimit.getMaxByteCount());
+    Emitted<byte[]> onlyEmit = selection.emits().size() == 1 ? selection.emits().getFirst() : null;
+    int previousTimeoutCount = onlyEmit != null && onlyEmit.equals(timedOutEmit) ? timeoutCount : 0;
+    timedOutEmit = null;
+    if (onlyEmit != null && previousTimeoutCount > 1) {
+      checkEmitCanCommit(transaction, onlyEmit, previousTimeoutCount);
     }
+    long startTimeNanos = System.nanoTime();
+    try {
+      commitEmits(transaction, selection);
+    } catch (KafkaException exception) {
+      if (!selection.emits().isEmpty()) {
+        transactionLimit.recordFailure(selection.byteCount());
+      }
+      if (System.nanoTime() - startTimeNanos >= transactionTimeout.toNanos()) {
+        timedOutEmit = onlyEmit;
+        timeoutCount = previousTimeoutCount + 1;
+      }
+      throw exception;
+    }
+    transactionLimit.recordSuccess(
+        selection.byteCount(), Duration.ofNanos(System.nanoTime() - startTimeNanos));
+    remainingBatches.subList(0, selection.completeBatchCount()).clear();
+  }
+
+  /**
+   * Distinguishes an emit that is too large for the link from an outage of its partition, in which
+   * an empty record fails too, and the sink retries.
+   */
+  private void checkEmitCanCommit(
+      SinkProducer transaction, Emitted<byte[]> emit, int previousTimeoutCount)
+      throws InterruptedException {
+    ProducerRecord<byte[], byte[]> record = createRecord(emit);
+    transaction.abortRecord(
+        new ProducerRecord<>(record.topic(), record.partition(), record.key(), new byte[0]));
+    if (previousTimeoutCount >= MAX_TIMEOUT_COUNT) {
+      throw new IllegalStateException(
+          "emit %d-%d of %d bytes has timed out in %d transactions of its own, each after at least %d ms, although topic %s accepts an empty record. On a slow link, raise kafka.transaction.timeout.ms, kafka.request.timeout.ms, kafka.delivery.timeout.ms and kafka.max.block.ms"
+              .formatted(
+                  emit.partition(),
+                  emit.sequence(),
+                  emit.value().length,
+                  previousTimeoutCount,
+                  transactionTimeout.toMillis(),
+                  settings.topic()));
+    }
+  }
+
+  private void commitEmits(SinkProducer transaction, EmitSelection selection)
+      throws InterruptedException {
     Function<SortedMap<Integer, Long>, SinkCheckpoint> checkpointFactory =
         lastOffsets ->
             checkpoint.advanceTo(
-                nextPositions, new SinkCheckpoint.Transaction(previousPositions, lastOffsets));
+                selection.nextPositions(),
+                new SinkCheckpoint.Transaction(selection.previousPositions(), lastOffsets));
     checkpoint =
         checkpointFactory.apply(
             transaction.commitRecords(
-                records, checkpointFactory.andThen(this::createCursorRecords)));
+                selection.emits().stream().map(this::createRecord).toList(),
+                checkpointFactory.andThen(this::createCursorRecords)));
     replacesResetRecord = false;
     deletesRepairRecord = false;
     cursorTopic.recordCommit();
