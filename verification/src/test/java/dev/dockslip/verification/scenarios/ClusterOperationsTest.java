@@ -18,6 +18,7 @@ import dev.dockslip.protocol.message.Response;
 import dev.dockslip.protocol.transport.Connection;
 import dev.dockslip.protocol.transport.ConnectionListener;
 import dev.dockslip.storage.log.WriteAheadLog;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.ClusterConfiguration;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -501,6 +502,35 @@ class ClusterOperationsTest extends SimulatedScenario {
     assertThat(continuePurge(pageToken)).isInstanceOf(Response.Failure.class);
 
     assertThat(awaitResult(client.getAdmin().purgeKeyType("parcel"))).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECORD4-F2", message = "keys that a new purge deletes")
+  void delayedPurgeOfAKeyTypeSparesAKeyThatHasRunSinceAndHasAnOpenInput() {
+    application.addKeyType(
+        PARCELS,
+        (context, event) -> {
+          if (event.equals("throw")) {
+            throw new IllegalStateException(event);
+          }
+          countAndEmit(context, event);
+        });
+    startCluster();
+    Application withParcels = application.build();
+    Submission event = Submission.of(PARCELS, "old", "event");
+    awaitResult(producer.trySubmit(event).orElseThrow());
+    byte[] pageToken = removeParcelsAndStartPurge();
+    deployVersion(withParcels);
+    awaitResult(producer.trySubmit(event).orElseThrow());
+    var _ = producer.trySubmit(Submission.of(PARCELS, "old", "throw")).orElseThrow();
+    runFor(Duration.ofSeconds(1));
+    deployWithoutParcels();
+
+    continuePurge(pageToken);
+
+    assertThat(awaitResult(client.getAdmin().purgeKeyType("parcel")))
+        .as("keys that a new purge deletes")
+        .isEqualTo(1);
   }
 
   @Test

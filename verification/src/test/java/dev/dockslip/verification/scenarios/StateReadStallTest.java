@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dockslip.api.CallOutcomeUnknownException;
 import dev.dockslip.api.ServicePolicy;
 import dev.dockslip.engine.limit.EngineLimits;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -62,6 +63,20 @@ class StateReadStallTest extends SimulatedScenario {
     runFor(Duration.ofSeconds(3));
 
     assertThat(outcomes).allMatch(outcome -> outcome.isDone());
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "NODE2-F3", message = "\\[\"unknown\"]")
+  void slowReadOfItsOwnPartitionLeavesNoCallUnknown() {
+    textPolicy = ServicePolicy.DEFAULT.withAtMostOnceDelivery();
+    startCluster();
+    startSlowCall("caller");
+
+    findLeader().stallStateReads(TimeUnit.SECONDS.toNanos(4));
+    var outcomes = createNames("cold", 40).stream().map(key -> submitEvent(key, "event")).toList();
+    awaitProcessed(outcomes);
+
+    assertEmits("caller", "sent");
   }
 
   @Test
