@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -54,7 +55,12 @@ public class KafkaClients {
           ProducerConfig.MAX_REQUEST_SIZE_CONFIG, Integer.toString(16 << 20),
           ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
 
+  private static final int TIMEOUT_EXTENSION_FACTOR = 4;
+
   private final Map<String, String> properties;
+
+  /** The least timeout of a new consumer's requests, which a slow link has shown to need. */
+  private final AtomicInteger minReadTimeoutMillis = new AtomicInteger();
 
   /**
    * Each of {@code properties} must have passed {@link PropertyValidator#checkProperty}.
@@ -89,14 +95,32 @@ public class KafkaClients {
   KafkaConsumer<byte[], byte[]> createConsumer(String bootstrapServers) {
     Map<String, Object> merged = createConsumerProperties();
     merged.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
-    return new KafkaConsumer<>(merged);
+    return createMonitoredConsumer(merged);
   }
 
   /** Returns a consumer that also reads the records of open and aborted transactions. */
   KafkaConsumer<byte[], byte[]> createUncommittedConsumer() {
     Map<String, Object> merged = createConsumerProperties();
     merged.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
-    return new KafkaConsumer<>(merged);
+    return createMonitoredConsumer(merged);
+  }
+
+  private KafkaConsumer<byte[], byte[]> createMonitoredConsumer(Map<String, Object> merged) {
+    var config = new ConsumerConfig(merged);
+    int minTimeoutMillis = minReadTimeoutMillis.get();
+    int timeoutMillis =
+        Math.max(minTimeoutMillis, config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG));
+    merged.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, timeoutMillis);
+    // A request for offsets can wait behind a fetch.
+    merged.put(
+        ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
+        Math.max(minTimeoutMillis, config.getInt(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG)));
+    int extendedTimeoutMillis =
+        Math.clamp((long) timeoutMillis * TIMEOUT_EXTENSION_FACTOR, 0, Integer.MAX_VALUE);
+    return new MonitoredConsumer(
+        merged,
+        Duration.ofMillis(timeoutMillis),
+        () -> minReadTimeoutMillis.accumulateAndGet(extendedTimeoutMillis, Math::max));
   }
 
   BrokerClient createBrokerClient() {

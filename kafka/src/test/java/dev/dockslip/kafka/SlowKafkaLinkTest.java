@@ -11,14 +11,17 @@ import dev.dockslip.kafka.SinkCheckpoint.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
@@ -27,7 +30,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(KafkaFixture.Resolver.class)
 @Timeout(120)
-class SlowLinkTest {
+class SlowKafkaLinkTest {
   private static final long HISTORY_ID = Long.MAX_VALUE;
   private static final int VALUE_BYTES = 1000;
 
@@ -44,7 +47,7 @@ class SlowLinkTest {
   /** How many further commits take effect, but fail for the writer. */
   private int unansweredCommitCount;
 
-  SlowLinkTest(KafkaFixture fixture) throws InterruptedException {
+  SlowKafkaLinkTest(KafkaFixture fixture) throws InterruptedException {
     this.fixture = fixture;
     fixture.broker.createTopic(topic, 1);
   }
@@ -90,6 +93,41 @@ class SlowLinkTest {
     }
     assertThat(fixture.readValuesUntil(topic, createValue(0, 1)))
         .containsExactly(createValue(0, 1));
+  }
+
+  /** A small socket buffer and rare polls limit the rate, so that the response takes over 2 s. */
+  @Test
+  void consumerReadsAResponseThatOutlastsItsRequestTimeout() throws InterruptedException {
+    byte[] value = new byte[500_000];
+    new SplittableRandom(1).nextBytes(value);
+    try (var producer = fixture.broker.getClients().createProducer(null)) {
+      KafkaRequests.awaitResult(producer.send(new ProducerRecord<>(topic, value)));
+    }
+    var clients =
+        new KafkaClients(
+            Map.of(
+                "bootstrap.servers", fixture.broker.getAddress(),
+                "receive.buffer.bytes", "4096",
+                "request.timeout.ms", "2000"));
+
+    byte[] readValue =
+        KafkaRequests.retryRequest(
+            "read topic " + topic, new CompletableFuture<>(), () -> readFirstValue(clients));
+
+    assertThat(readValue).isEqualTo(value);
+  }
+
+  private byte[] readFirstValue(KafkaClients clients) throws InterruptedException {
+    try (var consumer = clients.createConsumer()) {
+      var partition = new TopicPartition(topic, 0);
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, 0);
+      ConsumerRecords<byte[], byte[]> records;
+      while ((records = consumer.poll(Duration.ZERO)).isEmpty()) {
+        Thread.sleep(50);
+      }
+      return records.iterator().next().value();
+    }
   }
 
   @Test
