@@ -65,6 +65,7 @@ under test.
 - [Kafka connectors](kafka-connectors.md)
 - [Verifying Kafka's offsets and transactions](kafka-verification.md)
 - [Repairing a Kafka transaction without markers (EDGE-F5)](unfinished-transactions.md)
+- [Slow links to Kafka (CONN6-F3)](slow-kafka-links.md)
 - [Submit and tail](submit-and-tail.md)
 - [Two leads on clients that did not reproduce](client-leads.md)
 

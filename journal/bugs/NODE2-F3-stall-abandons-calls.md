@@ -23,3 +23,4 @@ In REPLICA-F1's case, the longest gap is now 2.4 s, and 1.7 s if one read in 1,0
 **What remains.** A partition whose own read takes over 2 s fails over, and its calls in flight end as unknown. By the time at which a failover within 3 s must start, such a read looks like one that never ends.
 Waiting for at-most-once calls would delay every failover from a dead volume by their timeout, and in vain if the read holds the partition's monitor.
 Not built: letting the old leader send its results to the successor, which would have to defer its verdict on those calls.
+`StateReadStallTest.slowReadOfItsOwnPartitionLeavesNoCallUnknown` is an expected failure.

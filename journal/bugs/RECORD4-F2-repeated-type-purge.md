@@ -17,3 +17,5 @@ Two earlier versions made an exception for a key that a late message had paused.
 **Test.** `ClusterOperationsTest.repeatedPurgeOfAKeyTypeSparesKeysThatWereCreatedSince`.
 
 **Limit.** A key that existed at the first request, that the purge has not reached, and that has an input waiting or paused, is deleted with whatever it has gained since.
+Its row has only the index of its last record, which a removed type's timer also advances. A fix needs the index of the last completed invocation in every key's row, and was not attempted.
+`delayedPurgeOfAKeyTypeSparesAKeyThatHasRunSinceAndHasAnOpenInput` is an expected failure.

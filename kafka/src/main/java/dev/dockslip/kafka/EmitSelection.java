@@ -43,17 +43,22 @@ record EmitSelection(
       if (!stored.equals(previous) && stored.equals(next)) {
         continue;
       }
+      Emitted<byte[]> lastEmit = null;
       for (Emitted<byte[]> emit : findEmitsAfter(batch, stored)) {
-        if (!checkpoint.hasWritten(emit)) {
-          long size = RECORD_OVERHEAD_BYTES + emit.key().length() + emit.value().length;
-          if (!emits.isEmpty() && byteCount + size > maxByteCount) {
-            return new EmitSelection(emits, byteCount, previousPositions, nextPositions, index);
-          }
-          emits.add(emit);
-          byteCount += size;
+        if (checkpoint.hasWritten(emit)) {
+          continue;
         }
-        previousPositions.putIfAbsent(batch.partition(), stored);
-        nextPositions.put(batch.partition(), getPosition(batch, emit));
+        long size = RECORD_OVERHEAD_BYTES + emit.key().length() + emit.value().length;
+        if (!emits.isEmpty() && byteCount + size > maxByteCount) {
+          if (lastEmit != null) {
+            previousPositions.putIfAbsent(batch.partition(), stored);
+            nextPositions.put(batch.partition(), getPosition(batch, lastEmit));
+          }
+          return new EmitSelection(emits, byteCount, previousPositions, nextPositions, index);
+        }
+        emits.add(emit);
+        byteCount += size;
+        lastEmit = emit;
       }
       previousPositions.putIfAbsent(batch.partition(), stored);
       nextPositions.put(batch.partition(), next);

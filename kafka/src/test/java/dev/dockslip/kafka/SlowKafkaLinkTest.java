@@ -8,15 +8,19 @@ import dev.dockslip.client.Cursor;
 import dev.dockslip.client.EmitBatch;
 import dev.dockslip.client.Emitted;
 import dev.dockslip.kafka.SinkCheckpoint.Position;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -127,6 +131,43 @@ class SlowKafkaLinkTest {
         Thread.sleep(50);
       }
       return records.iterator().next().value();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bugs = "CONN6-F3",
+      type = CancellationException.class,
+      message = "stopped while trying to write to topic")
+  void sourceCopiesADeadLetterThatAlwaysTimesOutAsAWhole() throws InterruptedException {
+    var stopRequest = new CompletableFuture<Void>();
+    var timeoutCount = new AtomicInteger();
+    var clients =
+        new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
+          @Override
+          public KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+            return new KafkaProducer<>(
+                Map.of("bootstrap.servers", fixture.broker.getAddress()),
+                new ByteArraySerializer(),
+                new ByteArraySerializer()) {
+              @Override
+              public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+                if (record.value() == null || record.value().length < VALUE_BYTES) {
+                  return super.send(record);
+                }
+                if (timeoutCount.incrementAndGet() == 8) {
+                  stopRequest.complete(null);
+                }
+                throw new TimeoutException("the record is too large for the link");
+              }
+            };
+          }
+        };
+    var settings =
+        new SourceSettings("name", "events", "type", SourceSettings.Start.EARLIEST, topic);
+    try (var policy = new InvalidRecordPolicy(settings, clients, fixture.admin, stopRequest)) {
+      policy.handleRecord(
+          new ConsumerRecord<>("events", 0, 0, null, new byte[VALUE_BYTES]), "the key is null");
     }
   }
 
