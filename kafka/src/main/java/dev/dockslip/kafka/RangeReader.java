@@ -58,7 +58,8 @@ final class RangeReader {
         }
       }
       long nextOffset = consumer.position(partition);
-      if (nextOffset > offset || (consumer instanceof MonitoredConsumer monitored && monitored.isReceivingResponse())) {
+      if (nextOffset > offset
+          || (consumer instanceof MonitoredConsumer monitored && monitored.isReceivingResponse())) {
         offset = nextOffset;
         progressTimeNanos = System.nanoTime();
       } else if (System.nanoTime() - progressTimeNanos > PROGRESS_TIMEOUT.toNanos()) {
