@@ -48,7 +48,7 @@ record EmitSelection(
         if (checkpoint.hasWritten(emit)) {
           continue;
         }
-        long size = RECORD_OVERHEAD_BYTES + emit.key().length() + emit.value().length;
+        int size = RECORD_OVERHEAD_BYTES + emit.key().length() + emit.value().length;
         if (!emits.isEmpty() && byteCount + size > maxByteCount) {
           if (lastEmit != null) {
             previousPositions.putIfAbsent(batch.partition(), stored);
