@@ -126,9 +126,10 @@ class SlowKafkaLinkTest {
       var partition = new TopicPartition(topic, 0);
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
-      ConsumerRecords<byte[], byte[]> records;
-      while ((records = consumer.poll(Duration.ZERO)).isEmpty()) {
+      ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
+      while (records.isEmpty()) {
         Thread.sleep(50);
+        records = consumer.poll(Duration.ZERO);
       }
       return records.iterator().next().value();
     }
@@ -188,7 +189,7 @@ class SlowKafkaLinkTest {
   private TransactionWriter createWriter() {
     var clients =
         new KafkaClients(Map.of("bootstrap.servers", fixture.broker.getAddress())) {
-          /** Each failure counts as a timeout, and no success raises the limit. */
+          // Each failure counts as a timeout, and no success raises the limit.
           @Override
           Duration getTransactionTimeout() {
             return Duration.ZERO;
