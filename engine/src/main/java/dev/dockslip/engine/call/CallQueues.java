@@ -600,6 +600,7 @@ public final class CallQueues {
           call.request().service(),
           context.partition(),
           context.host().getRecoveryId(),
+          context.host().getTerm(),
           journal.getCommittedIndex(),
           startTime,
           context.clock().getTime(),

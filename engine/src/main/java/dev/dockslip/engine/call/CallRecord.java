@@ -10,6 +10,7 @@ import java.time.Instant;
  * journal/call-records.md.
  *
  * @param recoveryId that of the leader's term
+ * @param term the leader's
  * @param commitIndex that of {@code partition} at {@code recordTime}, which includes the intent
  * @param startTime the time of the partition's header when the intent was written
  * @param recordTime that time when the leader created this record
@@ -21,6 +22,7 @@ public record CallRecord(
     String service,
     int partition,
     int recoveryId,
+    long term,
     long commitIndex,
     long startTime,
     long recordTime,
@@ -36,6 +38,7 @@ public record CallRecord(
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
+        reader.readVarint(),
         reader.readBoolean());
   }
 
@@ -47,6 +50,7 @@ public record CallRecord(
         .writeString(service)
         .writeVarint(partition)
         .writeVarint(recoveryId)
+        .writeVarint(term)
         .writeVarint(commitIndex)
         .writeVarint(startTime)
         .writeVarint(recordTime)

@@ -5,8 +5,12 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.recovery.RecoveryLoss;
+import dev.dockslip.engine.replication.GroupHistory;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.Placement;
+import dev.dockslip.raft.EntryId;
+import dev.dockslip.raft.Terms;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LostCallSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostCallSearch.class);
-
-  /** The first format version with {@link Table#LOST_CALL}. */
-  private static final int FORMAT_VERSION = 5;
 
   private static final byte[] ROW_KEY = Table.LOST_CALL_SEARCH.getPrefix();
   private static final int MAX_PAGE_OBJECT_COUNT = 16;
@@ -59,20 +60,18 @@ final class LostCallSearch {
     nextQueryNanos = startNanos;
   }
 
-  /** Returns null unless the partition has a recovery whose search is unfinished. */
+  /**
+   * Returns null unless the partition has a recovery whose search is unfinished. It runs at every
+   * format version, because a copy from before an upgrade brings its version back.
+   */
   static @Nullable LostCallSearch resume(LeaderContext context, CallQueries openCalls) {
     Journal journal = context.journal();
-    if (!journal.getHeader().areMessagesSuspended()
-        || !context.host().hasArchive()
-        || context.placement().formatVersion() < FORMAT_VERSION) {
+    if (!journal.getHeader().areMessagesSuspended() || !context.host().hasArchive()) {
       return null;
     }
     byte[] value = journal.get(ROW_KEY);
     RecoveryLoss loss = RecoveryLoss.loadLoss(journal);
-    // An interval from 1970 would pause every key that has ever made a call.
-    return loss == null
-            || loss.startTime() == 0
-            || (value != null && new ByteReader(value).readVarint() == loss.recoveryId())
+    return loss == null || (value != null && new ByteReader(value).readVarint() == loss.recoveryId())
         ? null
         : new LostCallSearch(context, openCalls, loss.startTime());
   }
@@ -124,10 +123,19 @@ final class LostCallSearch {
   /** A call of the last surviving entry has {@link #startTime} too, and is still open. */
   private void storeIfLost(CallRecord call) {
     if (call.startTime() >= startTime
+        && !(startTime == 0 && isInSurvivingLog(call))
         && context.ownsKey(call.keyId().getKey())
         && !openCalls.hasCall(call.keyId(), call.callId())) {
       LostCallPauses.putRow(context.journal(), call);
     }
+  }
+
+  /** Decides in an interval without a known start. It is false for an ancestor's record. */
+  private boolean isInSurvivingLog(CallRecord call) {
+    Placement.Partition group = context.placement().getGroup(context.partition());
+    return call.partition() == group.id()
+        && Terms.getRecoveryId(call.term()) < group.getLastRecoveryId()
+        && GroupHistory.includesEntry(group, new EntryId(call.commitIndex(), call.term()));
   }
 
   private <T> void startQuery(

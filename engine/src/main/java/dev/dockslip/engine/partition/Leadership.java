@@ -326,6 +326,11 @@ final class Leadership implements LeaderHost {
   }
 
   @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
   public boolean isStreamHeld(String stream, String subscriber) {
     return splits.isStreamHeld(stream, subscriber);
   }

@@ -128,6 +128,8 @@ public interface LeaderHost extends CallOwner {
   /** Returns the id of the last forced recovery or restore before this term, or 0. */
   int getRecoveryId();
 
+  long getTerm();
+
   void setCallsSuspended(boolean areSuspended);
 
   /**

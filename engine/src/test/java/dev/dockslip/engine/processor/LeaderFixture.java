@@ -219,6 +219,11 @@ public final class LeaderFixture {
     }
 
     @Override
+    public long getTerm() {
+      return 1;
+    }
+
+    @Override
     public void setCallsSuspended(boolean areSuspended) {}
 
     @Override

@@ -159,6 +159,7 @@ class RestoreCommandTest {
             "payments",
             /* partition= */ 0,
             /* recoveryId= */ 0,
+            /* term= */ 1,
             /* commitIndex= */ Long.MAX_VALUE,
             time,
             time,

@@ -11,6 +11,7 @@ import dev.dockslip.engine.limit.EngineLimits;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
+import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
 import java.time.Duration;
@@ -242,6 +243,27 @@ final class SplitFaultTest extends SplitScenario {
   /**
    * Finishes a split whose parent moves to nodes 4 to 6, and returns copies from before its end.
    */
+  @Test
+  void childThatStartsWithoutKeysPausesThoseOfItsRecordedCalls() {
+    archive = SimulatedArchive.createEmpty(simulator);
+    eventHandler =
+        (context, event) -> {
+          if (context.key().equals(MOVED_KEY)) {
+            context.callAsync("text", TEXTS, event);
+          }
+        };
+    List<NodeStorage> copies = copyStoragesDuringSplit();
+    runFor(Duration.ofSeconds(5));
+    startCopies(copies, 1, 2, 3);
+    applyRecovery(createOperator().ignoreArchive());
+    applyRecovery(createOperator().ignoreArchive().acceptEmptyPartitions());
+    client = connectClient(new SimulatedClient(cluster, "later-client"));
+
+    assertThat(awaitResult(client.getAdmin().listPausedKeys(100)))
+        .extracting(Response.FailedInvocation::key)
+        .containsExactly(MOVED_KEY);
+  }
+
   private List<NodeStorage> copyStoragesDuringSplit() {
     joiningNodeCount = 3;
     nodeSettings = nodeSettings.withLimits(EngineLimits.DEFAULT.withFullEntryBytes(256));
