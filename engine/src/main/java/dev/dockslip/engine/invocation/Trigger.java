@@ -1,5 +1,6 @@
 package dev.dockslip.engine.invocation;
 
+import dev.dockslip.engine.message.MessageOrigins;
 import dev.dockslip.engine.spi.AttemptResult;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -63,7 +64,7 @@ public sealed interface Trigger {
   /**
    * An event at {@code position} of a client's producer, or of another partition's outbox.
    *
-   * @param origin see {@link Emit#origin}
+   * @param origin see {@link Emit#origin}. That of a client's event has only flags
    */
   record Event(
       String producerId,
@@ -107,9 +108,14 @@ public sealed interface Trigger {
      * its key and payload. A repeated message has another position.
      */
     public ByteWriter writeIdentity(ByteWriter writer) {
-      return origin == Emit.NO_ORIGIN
+      long hash = MessageOrigins.getHash(origin);
+      return hash == Emit.NO_ORIGIN
           ? writer.writeString(producerId).writeVarint(position)
-          : writer.writeString("").writeLong(origin);
+          : writer.writeString("").writeLong(hash);
+    }
+
+    public Event withOrigin(long newOrigin) {
+      return new Event(producerId, position, payload, traceContext, isLegacy, newOrigin);
     }
   }
 

@@ -115,7 +115,9 @@ public enum Table {
   /** Origin: an admitted message whose sending a recovery has lost, until it is repeated. */
   ORPHAN_MESSAGE(88, Owner.ALL_KEYS),
   /** One row: the last recovery whose {@link #LOST_CALL} rows were all stored. */
-  LOST_CALL_SEARCH(89, Owner.ALL_KEYS);
+  LOST_CALL_SEARCH(89, Owner.ALL_KEYS),
+  /** One row: until when an event with an idempotency key can repeat a lost one. */
+  REPETITION_WINDOW(91, Owner.ALL_KEYS);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

@@ -67,7 +67,7 @@ public final class MessageSender {
     long limitMultiple = 0;
     long[] messageOrigins =
         context.host().getPlacement().formatVersion() >= MessageOrigins.FORMAT_VERSION
-            ? origins.computeOrigins(row.id, invocation.trigger(), messages)
+            ? origins.computeOrigins(context.journal(), row.id, invocation, messages)
             : new long[messages.size()];
     for (int index = 0; index < messages.size(); index++) {
       Effects.KeyMessage message = messages.get(index);

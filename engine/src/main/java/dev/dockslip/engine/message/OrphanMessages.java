@@ -98,12 +98,13 @@ public final class OrphanMessages {
   public boolean admitMessage(long outboxId, long position, long origin) {
     List<OriginList.Item> items = openItems.computeIfAbsent(outboxId, _ -> new ArrayList<>());
     journal.reserveBytes(OriginList.MAX_ITEM_BYTES + (items.isEmpty() ? LIST_OVERHEAD_BYTES : 0));
-    items.add(new OriginList.Item(position, origin));
-    if (!mayHaveOrphans || journal.get(createOrphanKey(origin)) == null) {
+    long hash = MessageOrigins.getHash(origin);
+    items.add(new OriginList.Item(position, hash));
+    if (!mayHaveOrphans || journal.get(createOrphanKey(hash)) == null) {
       return false;
     }
-    journal.delete(createOrphanKey(origin));
-    return true;
+    journal.delete(createOrphanKey(hash));
+    return (origin & MessageOrigins.NEW_FLAG) == 0;
   }
 
   /** Writes the origins into the open entry. */

@@ -5,6 +5,7 @@ import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.message.Outbox;
+import dev.dockslip.engine.message.RepetitionWindow;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.engine.replication.GroupHistory;
@@ -127,6 +128,9 @@ public record RecoveryLoss(
           ErrorCode.CONFLICT,
           "the accepted loss is that of recovery %d, but partition %d is in recovery %d; read its loss again"
               .formatted(recoveryId, context.partition(), journal.getHeader().recoveryId));
+    }
+    if (journal.getHeader().areMessagesSuspended()) {
+      RepetitionWindow.recordAcceptance(context);
     }
     journal.getHeader().areCallsSuspended = false;
     journal.delete(ROW_KEY);

@@ -180,6 +180,78 @@ class MessageRepairTest extends RecoveryScenario {
     assertThat(readNames(receiver)).containsExactly("first", "equal", "equal");
   }
 
+  /** The receiver of a chain has the event only through the message of another recovered key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventThatReusesAnExpiredIdempotencyKeyDeliversItsMessage(boolean isChain) {
+    startCopysets();
+    String[] route =
+        isChain ? new String[] {findKeys(1).get(1), receiver} : new String[] {receiver};
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("periodic", sender, route);
+    restoreNodes(copies, FIRST_NODES);
+    enableCalls();
+    setClockOffsets(Duration.ofHours(49));
+
+    sendEvent("periodic", sender, route);
+
+    assertThat(readNames(receiver)).containsExactly("first", "periodic", "periodic");
+  }
+
+  @Test
+  void resentEventRepeatsNoMessageUntilADayAfterALateAcceptance() {
+    startCopysets();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("before", sender, receiver);
+    sendEvent("after", sender, receiver);
+    restoreNodes(copies, FIRST_NODES);
+    setClockOffsets(Duration.ofDays(3));
+
+    sendEvent("before", sender, receiver);
+    enableCalls();
+    setClockOffsets(Duration.ofDays(3).plusHours(23));
+    restartLeader(sender);
+    sendEvent("after", sender, receiver);
+
+    assertThat(readNames(sender)).containsExactly("first", "before", "after");
+    assertThat(readNames(receiver)).containsExactly("first", "before", "after");
+  }
+
+  @Test
+  void resentEventThatWaitsForDaysInAPausedKeyRepeatsNoMessage() {
+    startCopysets();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("repeated", sender, receiver);
+    restoreNodes(copies, FIRST_NODES);
+    awaitResult(client.getAdmin().pauseKey(ITEMS.name(), sender));
+    enableCalls();
+    awaitResult(
+        client.submitEvent(
+            Submission.of(ITEMS, sender, "repeated " + receiver), "repeated", Duration.ZERO));
+    setClockOffsets(Duration.ofDays(3));
+
+    awaitResult(client.getAdmin().retryKey(ITEMS.name(), sender));
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(readNames(sender)).containsExactly("first", "repeated");
+    assertThat(readNames(receiver)).containsExactly("first", "repeated");
+  }
+
+  @Test
+  void positionOfANamedProducerRepeatsNoMessageAfterAnyTime() {
+    startCopysets();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendFirstPosition();
+    restoreNodes(copies, FIRST_NODES);
+    enableCalls();
+    setClockOffsets(Duration.ofDays(3));
+
+    sendFirstPosition();
+
+    assertThat(readNames(sender)).containsExactly("first", "repeated");
+    assertThat(readNames(receiver)).containsExactly("first", "repeated");
+  }
+
   @Test
   @ExpectedFailure(bugs = "N5", message = "messages of the event.*Expected size: 2 but was: 3")
   void resentEventRepeatsNoMessageThatHasItsTime() {
@@ -309,6 +381,12 @@ class MessageRepairTest extends RecoveryScenario {
     awaitResult(
         client.submitEvent(
             Submission.of(ITEMS, key, event), idempotencyKey, Duration.ofSeconds(10)));
+    runFor(Duration.ofSeconds(3));
+  }
+
+  private void sendFirstPosition() {
+    producer = openProducer(ProducerSettings.named("source"));
+    awaitResult(producer.submit(Submission.of(ITEMS, sender, "repeated " + receiver).withPosition(1)));
     runFor(Duration.ofSeconds(3));
   }
 

@@ -97,6 +97,7 @@ class TableLifecycleTest extends TableScenario {
           LOST_CALL,
           ORPHAN_MESSAGE,
           ORPHAN_SEARCH,
+          REPETITION_WINDOW,
           LOST_CALL_SEARCH ->
           Content.TRANSIENT;
     };
