@@ -39,7 +39,7 @@ Searching at the first new message was the first idea. That can be weeks later, 
 ## Cost
 
 Each message has 8 more bytes in the outbox and on the wire, and about 17 in the receiver's log. `CostBudgetTest`'s workload of small messages writes 7% more log and sends 12% more bytes to peers; that was measured before the origin joined the receiver's record, which stayed within the test's 5%. CPU time was not measured.
-An orphan that is never repeated keeps a row of 9 bytes, and each message to that partition then costs one more read.
+An orphan that is never repeated keeps a row of 9 bytes, and each message to that partition then costs one more read. It does not drop the message of [a reused idempotency key](bugs/OPS5-L1-reused-idempotency-key.md).
 
 ## What stays
 

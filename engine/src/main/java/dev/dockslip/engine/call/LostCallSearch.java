@@ -71,7 +71,8 @@ final class LostCallSearch {
     }
     byte[] value = journal.get(ROW_KEY);
     RecoveryLoss loss = RecoveryLoss.loadLoss(journal);
-    return loss == null || (value != null && new ByteReader(value).readVarint() == loss.recoveryId())
+    return loss == null
+            || (value != null && new ByteReader(value).readVarint() == loss.recoveryId())
         ? null
         : new LostCallSearch(context, openCalls, loss.startTime());
   }

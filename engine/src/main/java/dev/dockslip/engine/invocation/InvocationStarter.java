@@ -8,8 +8,8 @@ import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.listing.Broadcasts;
-import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.message.RepetitionWindow;
+import dev.dockslip.engine.processor.LeaderClock;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.scheduler.RunnableKeys;
 import dev.dockslip.engine.timer.KeyLookup;
@@ -153,7 +153,10 @@ public final class InvocationStarter {
     return item.invocation().redriven()
         ? new Execution(updateEnvironment(), row, item.invocation(), Execution.Source.INBOX)
         : startInvocation(
-            row, RepetitionWindow.markIfDelayed(context, item.invocation().trigger(), item.submitTime()), item.invocation().pin(), Execution.Source.INBOX);
+            row,
+            RepetitionWindow.markIfDelayed(context, item.invocation().trigger(), item.submitTime()),
+            item.invocation().pin(),
+            Execution.Source.INBOX);
   }
 
   /**

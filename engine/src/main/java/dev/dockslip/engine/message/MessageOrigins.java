@@ -3,8 +3,8 @@ package dev.dockslip.engine.message;
 import dev.dockslip.engine.input.IdempotencyTable;
 import dev.dockslip.engine.invocation.Effects;
 import dev.dockslip.engine.invocation.Invocation;
-import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.invocation.Trigger;
+import dev.dockslip.engine.journal.Journal;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
@@ -41,7 +41,8 @@ public final class MessageOrigins {
   private final ByteWriter scratch = new ByteWriter();
 
   /** Returns the origin of each of one invocation's {@code messages}. Equal messages differ. */
-  long[] computeOrigins(Journal journal, KeyId sender, Invocation invocation, List<Effects.KeyMessage> messages) {
+  long[] computeOrigins(
+      Journal journal, KeyId sender, Invocation invocation, List<Effects.KeyMessage> messages) {
     Trigger trigger = invocation.trigger();
     long flags = computeFlags(journal, invocation);
     sender.writeTo(scratch.clear());

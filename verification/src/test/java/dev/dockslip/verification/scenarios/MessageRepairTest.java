@@ -386,7 +386,8 @@ class MessageRepairTest extends RecoveryScenario {
 
   private void sendFirstPosition() {
     producer = openProducer(ProducerSettings.named("source"));
-    awaitResult(producer.submit(Submission.of(ITEMS, sender, "repeated " + receiver).withPosition(1)));
+    awaitResult(
+        producer.submit(Submission.of(ITEMS, sender, "repeated " + receiver).withPosition(1)));
     runFor(Duration.ofSeconds(3));
   }
 
