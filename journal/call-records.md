@@ -56,7 +56,7 @@ The pause counts as an operator's, so that `key retry-all` after a deployment do
 ## After `recover`
 
 A recovery has no plan in the archive, so each recovered partition's leader lists the records since its last surviving entry, and takes those of its own keys that it does not have as open calls.
-It runs nothing else meanwhile, for at most 10 s, because a resent message could otherwise queue its call again first. A store that is down must not stop a recovery, so the partition then serves, and retries until the loss is accepted.
+It runs nothing else meanwhile, for at most 10 s, because a resent message could otherwise queue its call again first. A store that is down must not stop a recovery, so the partition then serves, and retries. Accepting the loss ends the search only while the store fails ([OPS5-F3](bugs/OPS5-F3-F4-unsearched-lost-calls.md)).
 
 ## As a witness of a rollback
 

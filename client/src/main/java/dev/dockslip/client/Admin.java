@@ -442,6 +442,26 @@ public final class Admin {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /**
+   * Returns the partitions of {@code report} that do not confirm a complete search for their
+   * recorded lost calls. Below format 5, none can confirm it.
+   */
+  public CompletableFuture<List<Integer>> listUnsearchedPartitions(LossReport report) {
+    List<Integer> partitions =
+        report.partitions().stream().map(LossReport.PartitionLoss::partition).toList();
+    if (router.getPlacement().formatVersion() < Request.GetLostCallSearch.MIN_FORMAT_VERSION) {
+      return CompletableFuture.completedFuture(partitions);
+    }
+    return collectAnswers(
+            partitions,
+            partition ->
+                router
+                    .call(new Request.GetLostCallSearch(partition), Response.LostCallSearch.class)
+                    .thenApply(Response.LostCallSearch::isComplete))
+        .thenApply(
+            answers -> partitions.stream().filter(id -> !answers.getOrDefault(id, false)).toList());
+  }
+
   /** Completes once the leader of every partition has answered, or fails after {@code timeout}. */
   public CompletableFuture<Void> waitUntilServing(Duration timeout) {
     Ranges.checkRange("timeout", timeout, Duration.ZERO, PartitionCall.NO_TIMEOUT);

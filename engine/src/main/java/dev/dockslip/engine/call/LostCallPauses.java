@@ -7,8 +7,11 @@ import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.key.KeyRow;
 import dev.dockslip.engine.key.KeyStore;
 import dev.dockslip.engine.processor.LeaderContext;
+import dev.dockslip.engine.processor.RequestException;
 import dev.dockslip.protocol.ByteReader;
 import dev.dockslip.protocol.ByteWriter;
+import dev.dockslip.protocol.message.ErrorCode;
+import dev.dockslip.protocol.message.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -56,6 +59,20 @@ public final class LostCallPauses {
   /** Returns whether the leader must take no other step, although this has none to take. */
   public boolean isBlocking() {
     return search != null && search.isBlocking();
+  }
+
+  public Response.LostCallSearch describeSearch() {
+    return new Response.LostCallSearch(LostCallSearch.isComplete(context.journal()));
+  }
+
+  /** Refuses to accept the loss, which would end the search, while that can still finish. */
+  public void checkSearchCanEnd() {
+    if (search != null && !search.isFailing() && context.journal().getHeader().areCallsSuspended) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "partition %d is still searching the archive for its lost calls"
+              .formatted(context.partition()));
+    }
   }
 
   /** Handles one page of rows, or else takes a step of the search. */

@@ -2,6 +2,7 @@ package dev.dockslip.engine.call;
 
 import dev.dockslip.engine.archive.LogArchive;
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
 import dev.dockslip.engine.recovery.RecoveryLoss;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the calls that a partition's recovery has lost among the archive's {@link CallRecord}s, and
- * stores them for {@link LostCallPauses}. A restore does that in its plan. An unfinished search
- * ends when an operator accepts the loss.
+ * stores them for {@link LostCallPauses}. A restore does that in its plan. An operator can end an
+ * unfinished search by accepting the loss, but only while the archive fails.
  */
 final class LostCallSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostCallSearch.class);
@@ -50,6 +51,7 @@ final class LostCallSearch {
 
   private boolean isQuerying;
   private boolean hasFailed;
+  private boolean isFailing;
   private long nextQueryNanos;
 
   private LostCallSearch(LeaderContext context, CallQueries openCalls, long startTime) {
@@ -69,12 +71,24 @@ final class LostCallSearch {
     if (!journal.getHeader().areMessagesSuspended() || !context.host().hasArchive()) {
       return null;
     }
-    byte[] value = journal.get(ROW_KEY);
     RecoveryLoss loss = RecoveryLoss.loadLoss(journal);
     return loss == null
-            || (value != null && new ByteReader(value).readVarint() == loss.recoveryId())
+            || isComplete(journal)
         ? null
         : new LostCallSearch(context, openCalls, loss.startTime());
+  }
+
+  /** Returns whether a search or a restore's plan has covered the header's recovery. */
+  static boolean isComplete(Journal journal) {
+    PartitionHeader header = journal.getHeader();
+    byte[] value = journal.get(ROW_KEY);
+    return header.isRestored()
+        || (value != null && new ByteReader(value).readVarint() == header.recoveryId);
+  }
+
+  /** Returns whether the last query that has ended has failed. */
+  boolean isFailing() {
+    return isFailing;
   }
 
   boolean isBlocking() {
@@ -148,6 +162,7 @@ final class LostCallSearch {
             query,
             result -> {
               isQuerying = false;
+              isFailing = false;
               handler.accept(result);
             },
             this::handleFailure);
@@ -162,6 +177,7 @@ final class LostCallSearch {
     }
     isQuerying = false;
     hasFailed = true;
+    isFailing = true;
     nextQueryNanos = context.clock().getNanoTime() + RETRY_DELAY_NANOS;
   }
 }

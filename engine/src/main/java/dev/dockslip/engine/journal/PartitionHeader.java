@@ -109,6 +109,11 @@ public final class PartitionHeader {
     }
   }
 
+  /** Returns whether {@link #recoveryId} is that of a restore from a consistent cut. */
+  public boolean isRestored() {
+    return restore != Restore.NONE;
+  }
+
   public boolean areMessagesSuspended() {
     return areCallsSuspended && suspendsMessages && restore == Restore.NONE;
   }

@@ -215,6 +215,7 @@ public final class PartitionProcessor {
             new KeyQueries(journal, keys, calls.queries(), recentRecords),
             new KeyCommands(keys, runQueue, recorder, calls, deadLetters, idempotencyKeys),
             calls,
+            lostCalls,
             new Purges(context, inboxPurge, keyTypePurge, deadLetters, streams, erasures),
             new KeyScans(context, keys),
             broadcasts,

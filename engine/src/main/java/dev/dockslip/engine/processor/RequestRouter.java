@@ -6,6 +6,7 @@ import dev.dockslip.engine.admin.KeyErasures;
 import dev.dockslip.engine.admin.PurgePage;
 import dev.dockslip.engine.admin.Purges;
 import dev.dockslip.engine.call.Calls;
+import dev.dockslip.engine.call.LostCallPauses;
 import dev.dockslip.engine.compat.OutcomeHashBackfill;
 import dev.dockslip.engine.history.LogScanQueue;
 import dev.dockslip.engine.history.RecentKeyScan;
@@ -42,6 +43,7 @@ final class RequestRouter {
   private final KeyQueries queries;
   private final KeyCommands commands;
   private final Calls calls;
+  private final LostCallPauses lostCalls;
   private final Purges purges;
   private final KeyScans keyScans;
   private final Broadcasts broadcasts;
@@ -65,6 +67,7 @@ final class RequestRouter {
       KeyQueries queries,
       KeyCommands commands,
       Calls calls,
+      LostCallPauses lostCalls,
       Purges purges,
       KeyScans keyScans,
       Broadcasts broadcasts,
@@ -82,6 +85,7 @@ final class RequestRouter {
     this.queries = queries;
     this.commands = commands;
     this.calls = calls;
+    this.lostCalls = lostCalls;
     this.purges = purges;
     this.keyScans = keyScans;
     this.broadcasts = broadcasts;
@@ -187,8 +191,12 @@ final class RequestRouter {
             context.respondAfterCommit(
                 caller,
                 new Response.AncestorOutboxes(Ancestry.load(context.journal()).listOutboxEnds()));
-        case Request.EnableCalls enable ->
-            runCommand(caller, () -> RecoveryLoss.acceptLoss(context, enable.recoveryId()));
+        case Request.GetLostCallSearch _ ->
+            context.respondAfterCommit(caller, lostCalls.describeSearch());
+        case Request.EnableCalls enable -> {
+          lostCalls.checkSearchCanEnd();
+          runCommand(caller, () -> RecoveryLoss.acceptLoss(context, enable.recoveryId()));
+        }
         case Request.GetPartitionStatus _ ->
             context.respondAfterCommit(caller, statusSupplier.get());
       }

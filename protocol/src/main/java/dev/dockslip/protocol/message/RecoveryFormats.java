@@ -83,6 +83,16 @@ final class RecoveryFormats {
               reader ->
                   new Response.AncestorOutboxes(reader.readList(Response.OutboxEnd::readFrom))),
           new MessageFormat<>(
+              109,
+              Request.GetLostCallSearch.class,
+              (request, writer) -> writer.writeVarint(request.partition()),
+              reader -> new Request.GetLostCallSearch(reader.readVarintAsInt())),
+          new MessageFormat<>(
+              233,
+              Response.LostCallSearch.class,
+              (search, writer) -> writer.writeBoolean(search.isComplete()),
+              reader -> new Response.LostCallSearch(reader.readBoolean())),
+          new MessageFormat<>(
               230,
               Response.RecoveryPlan.class,
               RecoveryFormats::writePlan,

@@ -640,9 +640,15 @@ public sealed interface Request extends Message {
     public static final int MIN_FORMAT_VERSION = 5;
   }
 
+  /** Answered by {@link Response.LostCallSearch}. */
+  record GetLostCallSearch(int partition) implements ToPartition {
+    public static final int MIN_FORMAT_VERSION = 5;
+  }
+
   /**
    * Accepts the loss of the recovery or restore {@code recoveryId}, so that the partition makes
-   * calls again. Answered by {@link Response.Done}, or by {@code CONFLICT} after a later one.
+   * calls again. Answered by {@link Response.Done}, by {@code CONFLICT} after a later one, or by
+   * {@code OVERLOADED} while the search for lost calls makes progress.
    */
   record EnableCalls(int partition, int recoveryId) implements ToPartition {}
 

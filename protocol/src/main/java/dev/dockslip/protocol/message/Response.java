@@ -631,6 +631,9 @@ public sealed interface Response extends Message {
       long acknowledgedSequence,
       long skippedCount) {}
 
+  /** Whether the archive was searched for the lost calls of the last recovery or restore. */
+  record LostCallSearch(boolean isComplete) implements Response {}
+
   /** How far the outboxes of a child's ancestors reached when they gave its keys away. */
   record AncestorOutboxes(List<OutboxEnd> ends) implements Response {}
 

@@ -68,8 +68,13 @@ final class RecoveryCommands {
         lines.add("No partition that answers has suspended calls.");
       } else if (acceptsLoss) {
         client.getAdmin().enableCalls(report).join();
+        List<Integer> unsearchedIds = client.getAdmin().listUnsearchedPartitions(report).join();
         lines.add(
-            "Calls are enabled on these partitions. Keys with recorded lost calls stay paused; 'key retry-all --lost-calls --dry-run' lists them.");
+            "Calls are enabled on these partitions. "
+                + (unsearchedIds.isEmpty()
+                    ? "Keys with recorded lost calls stay paused; 'key retry-all --lost-calls --dry-run' lists them."
+                    : "Partitions %s do not confirm a search for lost calls, which needs a readable archive and format 5. Their keys may repeat calls without a pause; 'key retry-all --lost-calls --dry-run' lists the keys that are paused."
+                        .formatted(unsearchedIds)));
       } else {
         error =
             (error == null ? "" : error + "; ")

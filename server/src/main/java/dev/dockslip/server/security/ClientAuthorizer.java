@@ -79,6 +79,7 @@ final class ClientAuthorizer implements ConnectionListener {
           entry(Request.ResolveCall.class, Role.ADMIN),
           entry(Request.Recover.class, Role.ADMIN),
           entry(Request.GetLoss.class, Role.ADMIN),
+          entry(Request.GetLostCallSearch.class, Role.ADMIN),
           entry(Request.GetAncestorOutboxes.class, Role.ADMIN),
           entry(Request.SkipArchiveCheck.class, Role.ADMIN),
           entry(Request.EnableCalls.class, Role.ADMIN),

@@ -8,6 +8,7 @@ import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.restore.RestorePlan;
 import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.archive.upload.UploadSettings;
+import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
@@ -55,6 +56,8 @@ class LostCallTest extends ArchiveScenario {
         .contains("call 'hold' to service 'payments' with id " + callIds.get(1));
     assertThat(readKey("new").error()).contains(callIds.get(2));
     assertThat(awaitResult(client.getAdmin().listFailedKeys(10))).isEmpty();
+    LossReport report = awaitResult(client.getAdmin().getLossReport());
+    assertThat(awaitResult(client.getAdmin().listUnsearchedPartitions(report))).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.client.LossReport;
@@ -70,6 +71,49 @@ final class RecoveredCallTest extends RecoveryScenario {
     assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
         .extracting(LossReport.PartitionLoss::lostAfter)
         .containsExactly(Instant.EPOCH);
+  }
+
+  @Test
+  void acceptanceRightAfterTheRecoveryWaitsForTheSearch() {
+    startCopiesWithoutCall("lost");
+    requireNonNull(archive).store().setMaxLatencyMillis(2_000);
+    assertThat(createOperator().ignoreArchive().recover().applied()).isTrue();
+
+    assertThat(acceptLossAndListUnsearched()).isEmpty();
+    assertThat(listPausedKeys()).containsExactly("lost");
+  }
+
+  @Test
+  void acceptanceDuringAnOutageOfTheStoreReportsTheUnfinishedSearch() {
+    startCopiesWithoutCall("lost");
+    requireNonNull(archive).store().setAvailable(false);
+    applyRecovery(createOperator().ignoreArchive());
+
+    assertThat(acceptLossAndListUnsearched()).containsExactly(0);
+  }
+
+  @Test
+  void clusterWithoutAnArchiveReportsNoSearch() {
+    archive = null;
+    startCopiesWithoutCall("lost");
+    recoverCluster();
+
+    assertThat(acceptLossAndListUnsearched()).containsExactly(0);
+  }
+
+  private void startCopiesWithoutCall(String key) {
+    startCluster();
+    sendCall("kept");
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendCall(key);
+    stopAllNodes();
+    startCopies(copies, 1, 2, 3);
+  }
+
+  private List<Integer> acceptLossAndListUnsearched() {
+    LossReport report = awaitResult(client.getAdmin().getLossReport());
+    awaitResult(client.getAdmin().enableCalls(report));
+    return awaitResult(client.getAdmin().listUnsearchedPartitions(report));
   }
 
   private void sendCall(String key) {
