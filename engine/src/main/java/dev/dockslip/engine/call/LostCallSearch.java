@@ -72,8 +72,7 @@ final class LostCallSearch {
       return null;
     }
     RecoveryLoss loss = RecoveryLoss.loadLoss(journal);
-    return loss == null
-            || isComplete(journal)
+    return loss == null || isComplete(journal)
         ? null
         : new LostCallSearch(context, openCalls, loss.startTime());
   }
