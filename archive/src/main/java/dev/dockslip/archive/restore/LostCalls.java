@@ -3,7 +3,10 @@ package dev.dockslip.archive.restore;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.ArchiveException;
+import dev.dockslip.archive.ArchiveStream;
 import dev.dockslip.archive.CallRecordStore;
+import dev.dockslip.archive.LogPoint;
 import dev.dockslip.engine.call.CallRecord;
 import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
@@ -39,6 +42,7 @@ public final class LostCalls {
   private final Map<Integer, PartitionPlan> partitionsById = new HashMap<>();
   private final NavigableMap<Long, PartitionPlan> partitionsByFirstHash = new TreeMap<>();
   private final Map<Integer, LaterErasures> erasuresByPartition = new HashMap<>();
+  private final Map<Integer, Long> stateTimesByPartition = new HashMap<>();
 
   private LostCalls(RestorePlan plan, Archive source, Executor readExecutor) {
     this.plan = plan;
@@ -151,11 +155,60 @@ public final class LostCalls {
    * A leader also records the open calls of its predecessor, its parent or an earlier timeline,
    * under its own index. Their start time decides, since no later intent has an earlier one.
    */
-  private boolean isInCut(CallRecord call, long timelineId, PartitionPlan owner) {
+  private boolean isInCut(CallRecord call, long timelineId, PartitionPlan owner)
+      throws IOException {
     PartitionPlan recorder =
         timelineId == plan.source().id() ? partitionsById.get(call.partition()) : null;
     return (recorder != null && call.commitIndex() <= recorder.point().entry().index())
-        || call.startTime() < owner.point().summary().getTimeMillis();
+        || call.startTime() < getStateTime(owner);
+  }
+
+  /** An inactive child gets the state of its parent's cutover, which is later than its own time. */
+  private long getStateTime(PartitionPlan owner) throws IOException {
+    Long time = stateTimesByPartition.get(owner.partition());
+    if (time == null) {
+      time = owner.point().summary().getTimeMillis();
+      for (PartitionPlan parent : plan.partitions()) {
+        if (!owner.point().summary().getImportProgress().isActive()
+            && hasChild(parent.point(), owner)) {
+          time = Math.max(time, findCutoverTime(parent, owner));
+        }
+      }
+      stateTimesByPartition.put(owner.partition(), time);
+    }
+    return time;
+  }
+
+  /** Returns 0 unless the cutover follows the checkpoint, whose earlier log may have expired. */
+  private long findCutoverTime(PartitionPlan parent, PartitionPlan child) throws IOException {
+    ArchiveStream stream =
+        source.getStream(plan.source().id(), parent.partition(), parent.recoveryId());
+    LogPoint earlier;
+    try {
+      earlier = stream.findPoint(parent.checkpointIndex());
+    } catch (ArchiveException _) {
+      // The restore needs no segment that ends with the checkpoint.
+      return 0;
+    }
+    if (earlier == null || hasChild(earlier, child)) {
+      return 0;
+    }
+    LogPoint later = parent.point();
+    while (later.entry().index() - earlier.entry().index() > 1) {
+      LogPoint middle = stream.findPoint((earlier.entry().index() + later.entry().index()) / 2);
+      if (middle == null) {
+        return 0;
+      } else if (hasChild(middle, child)) {
+        later = middle;
+      } else {
+        earlier = middle;
+      }
+    }
+    return later.summary().getTimeMillis();
+  }
+
+  private static boolean hasChild(LogPoint point, PartitionPlan child) {
+    return point.summary().getChildren().containsKey(child.partition());
   }
 
   /** The restore drops the inputs that precede an erasure, and must not store the key's name. */

@@ -72,6 +72,40 @@ final class SplitRestoreTest extends ArchiveScenario {
   }
 
   @Test
+  void callsThatAnInactiveChildInheritsPauseNoKey() throws IOException {
+    eventHandler =
+        (context, event) -> {
+          countAndEmit(context, event);
+          context.callAsync("text", TEXTS, event);
+        };
+    startCluster();
+    List<String> keys = createNames("caller", 1_000);
+    for (int index = 0; index < keys.size(); index++) {
+      String key = keys.get(index);
+      // One call starts in each millisecond of the split.
+      simulator.schedule(
+          Duration.ofSeconds(10).plusMillis(index).toNanos(),
+          () -> {
+            var _ = submitEvent(key, "call");
+          });
+    }
+    Instant time = splitAndFindTime(ChildState.NOT_YET_ACTIVE);
+
+    RestorePlan plan = restoreCluster(new RestoreTarget(null, null, time), /* nodeCount= */ 3);
+
+    // A call that started in the cutover's own millisecond may count as lost.
+    String lastTime =
+        " at " + Instant.ofEpochMilli(plan.partitions().getFirst().point().summary().getTimeMillis());
+    List<String> pausedKeys =
+        awaitResult(client.getAdmin().listPausedKeys(keys.size())).stream()
+            .filter(pause -> !pause.error().contains(lastTime))
+            .map(Response.FailedInvocation::key)
+            .toList();
+    assertThat(pausedKeys).isNotEmpty();
+    assertThat(pausedKeys).filteredOn(key -> readCount(key) > 0).as("kept calls").isEmpty();
+  }
+
+  @Test
   void childWhoseFirstBackupHasAnUnarchivedMessageIsOmitted() throws IOException {
     String receiver = splitDuringStoreOutage();
     Set<String> earlierNames = Set.copyOf(store.getObjects().keySet());
