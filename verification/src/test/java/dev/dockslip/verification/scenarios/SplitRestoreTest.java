@@ -95,7 +95,8 @@ final class SplitRestoreTest extends ArchiveScenario {
 
     // A call that started in the cutover's own millisecond may count as lost.
     String lastTime =
-        " at " + Instant.ofEpochMilli(plan.partitions().getFirst().point().summary().getTimeMillis());
+        " at "
+            + Instant.ofEpochMilli(plan.partitions().getFirst().point().summary().getTimeMillis());
     List<String> pausedKeys =
         awaitResult(client.getAdmin().listPausedKeys(keys.size())).stream()
             .filter(pause -> !pause.error().contains(lastTime))
