@@ -117,10 +117,17 @@ final class RangeExport {
     }
   }
 
-  /** Returns whether handlers must wait, so that the copy catches up with their writes. */
+  /**
+   * Returns whether handlers must wait, so that the copy catches up with their writes. During the
+   * scan, changed rows have only a part of the batches, and may accumulate while memory allows.
+   */
   boolean throttlesRuns() {
-    return isChildBehind
-        && requireNonNull(reader).countChangedRows() > maxChangedRowCount
+    if (!isChildBehind) {
+      return false;
+    }
+    RangeReader current = requireNonNull(reader);
+    return (current.isScanDone() || current.getChangeMemoryBytes() > maxChangeBytes / 2)
+        && current.countChangedRows() > maxChangedRowCount
         && sender.getWaitNanos() < MAX_THROTTLE_NANOS;
   }
 
