@@ -161,7 +161,7 @@ bin/bench --workload fleet --server-cores 0-7 --client-cores 8-15 --read-back-in
 | Time that the vCPUs waited for their host, s | 417; 19; 0 | 46; 1; 2 |
 
 The CPU cost is below the variation between runs. That rate takes 92% of the cores, and **two of the three runs with the archive had a backlog of over 10 s**, one of them on a
-quiet host. Its cause is not known, and the cost with an S3 store is not measured.
+quiet host. [A later trace](bugs/J29-J15-J13-near-saturation.md#j13-an-archive) found such a backlog without an archive too. The cost with an S3 store is not measured.
 
 One of those archives had 4 million keys in 7.9 GiB. `cluster up --restore-from` restored it onto three nodes on the same 8 cores, and every partition served after 45 s.
 

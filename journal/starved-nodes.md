@@ -41,7 +41,7 @@ bounds of `ReplicaPlanner`, which gives the slow node no replica back, so the tw
 
 - **The relaxed rules caused cascades.** In a rebuild near saturation, two nodes took the delays of their own copies for narrow links, and gave everything to the third. They then idled
   through holds of 40 s while it was saturated, and a timer was 17.9 s late. Hence the 40%, a limit of 500 ms during copies, and the end of a hold without a cause after 1.5 s of
-  saturated peers.
+  saturated peers. See [J29](bugs/J29-J15-J13-near-saturation.md).
 - **A healthy node held itself as saturated for 29 s**, because its input waited for starved followers, and so refused their partitions. That hold now ends when all its peers are starved, and lasts only while a peer has idle time.
 - **Starved nodes took their partitions back from a peer that was only briefly overloaded.** It counted as starved too, so nothing paused the return, and timers were 11 s late.
   A starved node that does not keep up now takes no further partition, whatever its peers report.
@@ -56,4 +56,4 @@ bounds of `ReplicaPlanner`, which gives the slow node no replica back, so the tw
 - A node under a quota is fast while it only follows, so it gets a partition back after 10 s, then 40 s and so on. Each attempt made timers up to 1.6 s late.
 - If all three nodes of a copyset are starved, none calls itself slow, and only `CopysetBalancer` acts, after a minute. A report says whether a node is starved, but not by how much, so a node that
   loses a quarter of its time gets nothing from one that loses four fifths. `StarvedCopysetTest.backlogOfThreeStarvedNodesEndsWithinThirtySeconds` is the expected failure.
-- No run on separate machines was made. One machine reproduced both failures, and a host's stolen time cannot be ordered.
+- [On separate machines](starved-machines.md), a node with 0.1 cores beside a dead one still stopped its partitions (J10). That has no test: every commit and every move needs that node, so there is no better result to assert.

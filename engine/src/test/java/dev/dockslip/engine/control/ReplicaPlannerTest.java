@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.Placement.MemberState;
+import dev.dockslip.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,6 +72,26 @@ final class ReplicaPlannerTest {
     Placements.assertSpreadOverZones(applyPlan(placement));
   }
 
+  @ParameterizedTest
+  @CsvSource({"6", "12", "60"})
+  @ExpectedFailure(bugs = "J29", message = "replica counts")
+  void lostZoneIsDividedEvenlyAndNeedsNoLaterBalancing(int nodeCount) {
+    Placement placement = Placements.createFounding(nodeCount);
+    long foundingCount = countPartitions(placement, 1);
+    for (int nodeId = 3; nodeId <= nodeCount; nodeId += 3) {
+      placement = setState(placement, nodeId, MemberState.ACTIVE, true);
+    }
+
+    Placement repaired = applyMoves(placement, planMoves(placement, /* isBalancing= */ false));
+
+    assertThat(repaired.members())
+        .filteredOn(Placement.Member::isEligible)
+        .extracting(member -> countPartitions(repaired, member.id()))
+        .as("replica counts")
+        .allMatch(count -> count <= foundingCount * 3 / 2 + 1);
+    assertThat(planMoves(repaired)).isEmpty();
+  }
+
   @Test
   void nothingMovesWithoutASpareNode() {
     assertThat(planMoves(setState(Placements.createFounding(3), 2, MemberState.ACTIVE, true)))
@@ -106,21 +127,34 @@ final class ReplicaPlannerTest {
     }
   }
 
+  private static long countPartitions(Placement placement, int nodeId) {
+    return placement.partitions().stream()
+        .filter(partition -> partition.replicas().contains(nodeId))
+        .count();
+  }
+
   /** Returns the placement after all planned moves, and checks that it needs no further ones. */
   private static Placement applyPlan(Placement placement) {
-    PlacementDraft draft = new PlacementDraft(placement);
-    planMoves(placement)
-        .forEach(
-            (group, target) ->
-                draft.putGroup(placement.getGroup(group).startMove(target).finishMove()));
-    Placement result = draft.createPlacement();
+    Placement result = applyMoves(placement, planMoves(placement));
     assertThat(planMoves(result)).isEmpty();
     return result;
   }
 
+  private static Placement applyMoves(Placement placement, Map<Integer, List<Integer>> moves) {
+    PlacementDraft draft = new PlacementDraft(placement);
+    moves.forEach(
+        (group, target) ->
+            draft.putGroup(placement.getGroup(group).startMove(target).finishMove()));
+    return draft.createPlacement();
+  }
+
   private static Map<Integer, List<Integer>> planMoves(Placement placement) {
+    return planMoves(placement, /* isBalancing= */ true);
+  }
+
+  private static Map<Integer, List<Integer>> planMoves(Placement placement, boolean isBalancing) {
     ReceiverCapacity capacity = new ReceiverCapacity(placement, Set.of(), Map.of(), _ -> 0);
-    return ReplicaPlanner.planMoves(placement, AvoidedNodes.NONE, capacity, List.of(), true);
+    return ReplicaPlanner.planMoves(placement, AvoidedNodes.NONE, capacity, List.of(), isBalancing);
   }
 
   private static Placement setState(
