@@ -112,4 +112,18 @@ Three nodes on 12 cores and the generator on 12 others, on an otherwise idle mac
 
 Call records keep the p99 of events without calls, which was the condition for their default. The archive was a local directory; a remote store adds its round trip to each call. The three nodes use about 390 MiB more disk, which is their reserves.
 
-The warm-up of 10 s was too short for the saturated cases. In the runs with 267,000, 232,000 and 195,000 events/s, the JIT compiler still took 12 to 19 µs per event, against 1 to 4 in the fast ones. The fast Kafka runs suggest a cost of about 8% and 20 ms, from one run of the new code.
+The warm-up of 10 s was too short for the saturated cases. In the runs with 267,000, 232,000 and 195,000 events/s, the JIT compiler still took 12 to 19 µs per event, against 1 to 4 in the fast ones.
+
+### The saturated cases again
+
+The same two cases with `--keys 50000 --rate max --warm-up 26 --duration 10`. The compiler took 0.5 to 1.4 µs per event, except 3.6 in the fastest run of messages.
+
+| | `bbfde055` | `9123731f` |
+| --- | --- | --- |
+| Messages, thousands/s | 321; 403; 265 | 255; 227; 274 |
+| Messages: CPU per event, µs | 23.3; 26.8; 25.7 | 27.4; 25.4; 28.7 |
+| Kafka, thousands/s | 341; 379; 344 | 316; 326; 326 |
+| Kafka: median latency, ms | 87; 76; 84 | 93; 88; 89 |
+
+Kafka's rate fell by 5%, and its latency rose by 5 ms. The median rate of messages fell by a fifth, and their CPU time rose by 7%; both ranges overlap.
+Messages now carry their commit times and origins, but we did not profile the difference.
