@@ -37,3 +37,7 @@ One broker behind a proxy of 250 kB/s, default settings, one run each on a loade
 | --- | --- | --- | --- |
 | sink: 9,600 emits of 4 kB in 48 partitions | 157 s | 130 after 360 s | all within 262 s, with one failed transaction |
 | source: 4,000 records of 4 kB in 16 partitions | 66 s | none after 198 s | all within 96 s, with one discarded response |
+
+At 30 kB/s, with timeouts of 3 to 6 s that no whole batch meets, 600 of 600 emits arrived once each. An emit of 400 kB stopped the sink after 83 s, with its cause.
+
+Without the proxy, a sink copied a backlog of 300,000 small emits in 3.6, 4.5 and 3.4 s before the change, and in 3.4, 2.5 and 3.4 s after it, in alternating runs on that machine.
