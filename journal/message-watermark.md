@@ -13,7 +13,7 @@ The rejected options were rejected by reasoning. None was built.
 | question | choice | rejected |
 | --- | --- | --- |
 | A message's submit time | Its commit, as its leader sees it. The batch carries it in the unused `submitNanos` | Its arrival: a late message then fires the very timer that waited for it. The invocation's time: a call pins that minutes before the message exists |
-| Where those times are kept | In the leader's memory, up to 256 ranges per outbox. An inherited message has no time, and counts as old as the receiver's watermark | In the outbox's rows: a new format, for times that matter for 1 s |
+| Where those times are kept | In the leader's memory, up to 256 ranges per outbox. A planned [change of leader](#a-change-of-leader) stores them | In the outbox's rows: a new format, for times that matter for 1 s |
 | Push or pull | Each node sends all others one frame when its times have advanced, at most every 20 ms or 3 ms per node, up to 0.4 s | Queries, as for clients. With millions of timers some are always due, so they would double the frames |
 | What a report holds | A time for each partition that the node leads, and for each target with undelivered messages the oldest of them | One time per node: a blocked target would make every partition's firings incomplete, and a receiver could not tell which partitions nobody reports |
 | How a stale leader is kept out | Its time is that of its last heartbeat that a majority has confirmed | The current time under the lease. A successor may commit while the lease of a leader that it takes for dead still runs. The choice costs up to 50 ms |
@@ -38,6 +38,24 @@ Searching the application's classes for calls of `send` would be detection that 
 Messages from several partitions reach a key a few milliseconds out of the order of their commits. With exact times, a message from just after the due time fires the timer ahead of one from
 just before it, which would make many firings of a busy hub incomplete. A message therefore orders by its commit time, but lowers a watermark only if it took over 50 ms to arrive.
 That is the error that the watermark already had for clients.
+
+## A change of leader
+
+At first an inherited message had no time. It counted as old as the receiver's watermark, but was ordered by its arrival, so it fired the timer that had waited for it
+([RECORD5-F2](bugs/RECORD5-F2-inherited-messages.md)). Only the last two options were built.
+
+| option | verdict |
+| --- | --- |
+| A message without a time runs ahead of any timer | Rejected: a message from after the due time would cancel the timer |
+| The time in the header of the message's log entry | Rejected: it is a lower bound, and a slow commit can pass the due time by any amount. A block would also have to store it |
+| Each entry stores the commit times that its leader has seen | Rejected: every message would pay, and a leader can still fail before the next entry |
+| **A leader's last entry stores the ranges of its undelivered messages** | Chosen for handovers, splits and deployments. The successor deletes the rows |
+| **Any other inherited message is ordered by its successor's start** | Chosen. The batch carries this upper bound negated, and the receiver's lower bound stays its watermark |
+
+A leader that hands over releases no effect after its last entry. For the messages that were uncommitted then, the successor's start is therefore the commit as a leader sees it.
+It is still sent as a bound, because the successor cannot rule out another leader in between, which may have confirmed them and failed.
+
+After a failover, a timer that was due between the commit and the successor's start still fires first, with incomplete inputs. Only the failed leader knew on which side of the due time the commit was.
 
 ## Costs
 

@@ -91,19 +91,20 @@ public final class InvocationStarter {
   /**
    * Like {@link #startEvent}, for a message between keys.
    *
-   * @param commitTime when its invocation has committed, or 0 if the sender does not know
+   * @param commitTime when its invocation has committed. If the sender does not know, a negated
+   *     upper bound or 0
    */
   public @Nullable Execution startMessage(
       KeyRow row, Trigger.Event event, long commitTime, long arrivalNanos) {
     long arrivalTime = context.clock().getTimeAt(arrivalNanos);
-    long submitTime = commitTime == 0 ? arrivalTime : Math.min(commitTime, arrivalTime);
+    long submitTime = commitTime == 0 ? arrivalTime : Math.min(Math.abs(commitTime), arrivalTime);
     if (!keys.mustWait(row) && submitTime < row.data.getFirstDueTime()) {
       return startInvocation(row, event, Execution.Source.BATCH);
     }
     // The messages of several partitions never arrive quite in the order of their commits.
     long earliestTime =
-        commitTime != 0 || context.journal().getHeader().expectsMessages
-            ? Math.min(arrivalTime, commitTime + ClientClock.TOLERANCE_MILLIS)
+        commitTime > 0 || context.journal().getHeader().expectsMessages
+            ? Math.min(arrivalTime, Math.max(0, commitTime) + ClientClock.TOLERANCE_MILLIS)
             : arrivalTime;
     queueEvent(row, event, submitTime, earliestTime);
     return null;

@@ -10,6 +10,7 @@ public final class EntryChanges {
   private static final List<byte[]> DISPENSABLE_PREFIXES =
       List.of(
           Table.CALL_HANDOVER.getPrefix(),
+          Table.OUTBOX_HANDOVER.getPrefix(),
           Table.KNOWN_CLIENT.getPrefix(),
           Table.RECOVERY_LOSS.getPrefix());
 

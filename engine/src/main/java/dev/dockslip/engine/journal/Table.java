@@ -117,7 +117,11 @@ public enum Table {
   /** One row: the last recovery whose {@link #LOST_CALL} rows were all stored. */
   LOST_CALL_SEARCH(89, Owner.ALL_KEYS),
   /** One row: until when an event with an idempotency key can repeat a lost one. */
-  REPETITION_WINDOW(91, Owner.ALL_KEYS);
+  REPETITION_WINDOW(91, Owner.ALL_KEYS),
+  /**
+   * Outbox id: the commit times of its undelivered messages, from a handover to the next commit.
+   */
+  OUTBOX_HANDOVER(92, Owner.PARTITION);
 
   /** Whom a table's rows belong to, which decides where a split puts them. */
   public enum Owner {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dockslip.engine.input.SenderSamples;
 import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.output.EmitStream;
 import dev.dockslip.engine.output.Streams;
 import dev.dockslip.engine.processor.LeaderContext;
@@ -88,7 +89,7 @@ public final class Outbox {
     senders = new SenderSamples(maxBytesPerSender / SAMPLES_PER_LIMIT);
     stream.getCursors().keySet().forEach(subscriber -> addReceiver(getReceiverId(id, subscriber)));
     stream.setCommitListener(this::onCommitted);
-    commitTimes = new CommitTimes(lastInheritedSequence);
+    commitTimes = loadCommitTimes();
     publishProgress();
     context.host().getOutboxReports().activate();
   }
@@ -201,6 +202,13 @@ public final class Outbox {
     receivers.values().forEach(receiver -> receiver.retryIfDue(nowNanos));
   }
 
+  /** Stores the commit times of the undelivered messages for a planned successor. */
+  public void recordHandover() {
+    if (!commitTimes.isEmpty() && supportsCommitTimes()) {
+      context.journal().put(createHandoverKey(), commitTimes.encode());
+    }
+  }
+
   boolean hasMessages(int receiverId) {
     return getAcknowledgedSequence(receiverId) != stream.getCommittedSequence();
   }
@@ -282,8 +290,7 @@ public final class Outbox {
     ByteWriter origins = new ByteWriter();
     boolean hasOrigins = false;
     long lastLegacyPosition = 0;
-    boolean hasTimes =
-        context.host().getPlacement().formatVersion() >= OutboxReports.FORMAT_VERSION;
+    boolean hasTimes = supportsCommitTimes();
     CommitTimes.Reader times = commitTimes.createReader();
     long position = batch.previousSequence();
     long lastPosition = position + batch.messages().size();
@@ -326,9 +333,32 @@ public final class Outbox {
             skippedCount));
   }
 
+  private CommitTimes loadCommitTimes() {
+    CommitTimes times = new CommitTimes(getAcknowledgedSequence());
+    byte[] handoverRow = context.journal().get(createHandoverKey());
+    if (handoverRow != null) {
+      times.addStoredRanges(handoverRow);
+      context.journal().delete(createHandoverKey());
+    }
+    // After a planned handover, no leader has seen the commit of the other messages until now.
+    times.addInheritedMessages(lastInheritedSequence, readCurrentTime());
+    return times;
+  }
+
+  private byte[] createHandoverKey() {
+    return Table.OUTBOX_HANDOVER.startKey().writeLong(id).toByteArray();
+  }
+
+  private boolean supportsCommitTimes() {
+    return context.host().getPlacement().formatVersion() >= OutboxReports.FORMAT_VERSION;
+  }
+
+  private long readCurrentTime() {
+    return context.clock().getTimeAt(context.host().getNanoTime());
+  }
+
   private void onCommitted() {
-    commitTimes.addCommit(
-        stream.getCommittedSequence(), context.clock().getTimeAt(context.host().getNanoTime()));
+    commitTimes.addCommit(stream.getCommittedSequence(), readCurrentTime());
     publishProgress();
     sendMessages();
   }

@@ -120,6 +120,7 @@ final class Leadership implements LeaderHost {
   /** Raft takes this only during a planned transfer, but the writes must count as speculative. */
   void proposeLastEntry() {
     leader.discountDetachedRuns();
+    leader.recordCommitTimes();
     CallDrain splitDrain = partition.splitDrain;
     if (callDrain.isComplete() || (splitDrain != null && splitDrain.isComplete())) {
       leader.recordHandover();

@@ -433,6 +433,16 @@ public final class PartitionProcessor {
     }
   }
 
+  /** Tells a planned successor when the undelivered messages have committed. */
+  public void recordCommitTimes() {
+    for (Outbox outbox : streams.getOutboxes()) {
+      if (isEntryFull()) {
+        proposeEntry();
+      }
+      outbox.recordHandover();
+    }
+  }
+
   /** Adds what a planned successor should know to the open entry. No attempt may start later. */
   public void recordHandover() {
 

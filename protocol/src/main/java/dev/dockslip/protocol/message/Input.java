@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position positive, and increasing within its producer
  * @param submitNanos when the client took the event, on the clock of its {@link Request.Ping}. For
- *     a message between keys, when it has committed, since the epoch, or 0 if that is unknown
+ *     a message between keys, when it has committed, since the epoch. If that is unknown, a negated
+ *     upper bound or 0
  */
 public record Input(
     long position,

@@ -99,9 +99,7 @@ class MessageWatermarkTest extends SplitScenario {
   void timerWaitsForAMessageThatIsBrieflyDelayed() {
     startAndSelectKeys();
     sendOtherMessage();
-    Instant dueTime = getTrueTime().plus(TIMER_DELAY);
-    processEvent(receiver, "arm");
-    runFor(Duration.between(getTrueTime(), dueTime.minusMillis(100)));
+    armTimerAndRunUntil(Duration.ofMillis(-100));
 
     blockMessages();
     processEvent(sender, receiver);
@@ -112,30 +110,75 @@ class MessageWatermarkTest extends SplitScenario {
   }
 
   @Test
-  @ExpectedFailure(bugs = "RECORD5-F2", message = "emits after the handover")
   void timerWaitsForAMessageThatAHandoverHasBrieflyDelayed() {
+    sendMessageAcrossHandover(Duration.ofMillis(-100));
+
+    assertThat(consumer.getEmits(receiver)).containsExactly("cancel");
+  }
+
+  @Test
+  void messageThatCommitsAfterTheDueTimeRunsAfterTheTimerAcrossAHandover() {
+    sendMessageAcrossHandover(Duration.ofMillis(10));
+
+    assertThat(consumer.getEmits(receiver)).hasSize(2).endsWith("cancel");
+  }
+
+  @Test
+  void messagesThatAreConfirmedBeforeTheDueTimeCancelTheirTimersAcrossASplit() {
     startAndSelectKeys();
     sendOtherMessage();
-    SimulatedNode successor =
-        cluster.getNodes().stream()
-            .filter(node -> !node.equals(findLeader(sender)) && !node.equals(findLeader(receiver)))
-            .findFirst()
-            .orElseThrow();
-    Instant dueTime = getTrueTime().plus(TIMER_DELAY);
-    processEvent(receiver, "arm");
-    runFor(Duration.between(getTrueTime(), dueTime.minusMillis(100)));
-
-    blockMessages();
-    cluster.getNetwork().blockLink(successor.getHost(), findLeader(receiver).getHost());
-    processEvent(sender, receiver);
-    findLeader(sender).transferLeadership(findPartition(sender).id(), successor);
-    runFor(Duration.ofMillis(200));
-    cluster.getNetwork().unblockLink(successor.getHost(), findLeader(receiver).getHost());
+    cluster
+        .getNodes()
+        .forEach(node -> cluster.getNetwork().setDelay(node.getHost(), Duration.ofMillis(10)));
+    Duration interval = Duration.ofMillis(10);
+    int cancelDelayCount = (int) TIMER_DELAY.minusMillis(80).dividedBy(interval);
+    long firstHash = Placement.hashKey(sender) + 1;
+    List<String> keys = createNames("receiver", 1000);
+    List<Instant> minDueTimes = new ArrayList<>();
+    List<String> cancelledKeys = new ArrayList<>();
+    for (String key : keys) {
+      int cancelIndex = minDueTimes.size() - cancelDelayCount;
+      minDueTimes.add(getTrueTime().plus(TIMER_DELAY));
+      var _ = submitEvent(key, "arm");
+      if (cancelIndex >= 0) {
+        var _ =
+            submitEvent(sender, keys.get(cancelIndex))
+                .thenRun(
+                    () -> {
+                      if (getTrueTime().isBefore(minDueTimes.get(cancelIndex))) {
+                        cancelledKeys.add(keys.get(cancelIndex));
+                      }
+                    });
+      }
+      if (cancelIndex == cancelDelayCount) {
+        var _ = client.getClusterAdmin().startSplit(firstHash);
+      }
+      runFor(interval);
+    }
+    assertThat(isCutOver(firstHash)).isTrue();
     runFor(Duration.ofSeconds(5));
 
-    assertThat(consumer.getEmits(receiver))
-        .as("emits after the handover")
-        .containsExactly("cancel");
+    assertThat(cancelledKeys)
+        .hasSizeGreaterThan(keys.size() / 2)
+        .allSatisfy(key -> assertThat(consumer.getEmits(key)).containsExactly("cancel"));
+  }
+
+  @Test
+  void timerWaitsForAMessageThatAFailoverBeforeTheDueTimeHasBrieflyDelayed() {
+    startAndSelectKeys();
+    sendOtherMessage();
+    Instant dueTime = armTimerAndRunUntil(Duration.ofMillis(-500));
+
+    findLeader(receiver).setShortage(Shortage.DISK_RESERVE, true);
+    processEvent(sender, receiver);
+    findLeader(sender).kill();
+    runFor(Duration.between(getTrueTime(), dueTime.plusMillis(50)));
+    cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .forEach(node -> node.setShortage(Shortage.DISK_RESERVE, false));
+    runFor(Duration.ofSeconds(5));
+
+    assertThat(consumer.getEmits(receiver)).containsExactly("cancel");
   }
 
   @Test
@@ -202,11 +245,7 @@ class MessageWatermarkTest extends SplitScenario {
   void messageThatALeaderHasInheritedKeepsFiringsIncomplete() {
     startAndSelectKeys();
     sendOtherMessage();
-    SimulatedNode successor =
-        cluster.getNodes().stream()
-            .filter(node -> !node.equals(findLeader(sender)) && !node.equals(findLeader(receiver)))
-            .findFirst()
-            .orElseThrow();
+    SimulatedNode successor = findThirdNode();
     processEvent(receiver, "arm");
 
     findLeader(receiver).setShortage(Shortage.DISK_RESERVE, true);
@@ -287,6 +326,40 @@ class MessageWatermarkTest extends SplitScenario {
                 key -> foundingNodeCount == 3 || !listReplicas(key).contains(findLeader(receiver)))
             .findFirst()
             .orElseThrow();
+  }
+
+  /** Sends the cancellation at {@code dueTimeOffset}, and lets only a successor deliver it. */
+  private void sendMessageAcrossHandover(Duration dueTimeOffset) {
+    startAndSelectKeys();
+    sendOtherMessage();
+    SimulatedNode successor = findThirdNode();
+    armTimerAndRunUntil(Duration.ofMillis(-100));
+
+    blockMessages();
+    cluster.getNetwork().blockLink(successor.getHost(), findLeader(receiver).getHost());
+    runFor(dueTimeOffset.plusMillis(100));
+    processEvent(sender, receiver);
+    findLeader(sender).transferLeadership(findPartition(sender).id(), successor);
+    runFor(Duration.ofMillis(200));
+    assertThat(findLeader(sender)).isEqualTo(successor);
+    cluster.getNetwork().unblockLink(successor.getHost(), findLeader(receiver).getHost());
+    runFor(Duration.ofSeconds(5));
+  }
+
+  /** Returns the due time of the receiver's new timer, at {@code dueTimeOffset} from it. */
+  private Instant armTimerAndRunUntil(Duration dueTimeOffset) {
+    Instant dueTime = getTrueTime().plus(TIMER_DELAY);
+    processEvent(receiver, "arm");
+    runFor(Duration.between(getTrueTime(), dueTime.plus(dueTimeOffset)));
+    return dueTime;
+  }
+
+  /** Returns the node that leads neither key's partition. */
+  private SimulatedNode findThirdNode() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.equals(findLeader(sender)) && !node.equals(findLeader(receiver)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void sendOtherMessage() {

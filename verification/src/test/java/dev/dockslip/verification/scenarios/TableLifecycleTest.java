@@ -91,6 +91,7 @@ class TableLifecycleTest extends TableScenario {
       case SPLIT_CHILD -> Content.SPLIT_PARENT;
       case SPLIT_IMPORT, SPLIT_ANCESTRY, SPLIT_HOLDS -> Content.SPLIT_CHILD;
       case CALL_HANDOVER,
+          OUTBOX_HANDOVER,
           UNFINISHED_RUN_COUNT,
           SPLIT_BATCH,
           ERASURE,
