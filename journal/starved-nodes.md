@@ -11,13 +11,14 @@ node beside a dead one had a p99 of 200 s, and two starved nodes of one copyset 
 | fault | `bbfde055`: longest input; latest timer | afterwards | the backlog ended after |
 | --- | --- | --- | --- |
 | Busy loops beside one node, and another is stopped | 47.6 s; 40.1 s | 3.7 s; 3.2 s | 6 s |
-| Busy loops beside two nodes | 42.7 s; 35.1 s | 15.3 s; 11.0 s, and 24.5 s; 19.4 s in a second run | the fault |
+| Busy loops beside two nodes | 42.7 s; 35.1 s | 3.0 s; 2.5 s | 4 s |
+| The same, while builds take most of the third node's idle time; three runs | not run | 15.3, 24.5 and 30.9 s; 11.0, 19.4 and 26.3 s | the fault |
 | Two quotas of 0.2 cores, with the C1 compiler only | not run | 6.7 s; 5.3 s | 12 s |
 | Two quotas of 0.25 cores, six nodes, 16,000 events/s, C1 only | not run | 1.4 s; 1.9 s | 6 s |
 | Two quotas of 0.12 cores, while C2 still compiles | 48.5 s; 44.4 s | 40.1 s for inputs | the fault |
 
-In the first two rows, the old backlog grew until the fault ended. In the second row's new runs, a build took most of the third node's idle time, so all three were starved.
-In one of them, both nodes had handed everything over within 6 s, and the longest latency was under 0.4 s for 14 s; [they then took partitions back](#what-went-wrong-on-the-way). In the last, no majority can store the log, so the cluster lacks the capacity.
+In the first two rows, the old backlog grew until the fault ended. In the third, all three nodes were starved, which [is open](#not-done).
+In its first run, both nodes had handed everything over within 6 s, and the longest latency was under 0.4 s for 14 s; [they then took partitions back](#what-went-wrong-on-the-way). In the last, no majority can store the log, so the cluster lacks the capacity.
 The rows' "afterwards" are from different steps of this work.
 
 ## Causes and decisions
@@ -44,7 +45,7 @@ bounds of `ReplicaPlanner`, which gives the slow node no replica back, so the tw
   saturated peers. See [J29](bugs/J29-J15-J13-near-saturation.md).
 - **A healthy node held itself as saturated for 29 s**, because its input waited for starved followers, and so refused their partitions. That hold now ends when all its peers are starved, and lasts only while a peer has idle time.
 - **Starved nodes took their partitions back from a peer that was only briefly overloaded.** It counted as starved too, so nothing paused the return, and timers were 11 s late.
-  A starved node that does not keep up now takes no further partition, whatever its peers report.
+  A starved node that does not keep up now takes no further partition, whatever its peers report. The simulator shows that; the third row's last run, which had it, was no better.
 - **A second hold ended for all partitions at once.** In `slow-node`, a throttled node got its four back within 0.12 s, a minute after the fault. That is the time for which `QueueingLimit` avoids a peer, which now ends in the ramp too.
 - **A peer without power looked idle** for the 2 s in which its link stays up. Reports expire after 750 ms.
 - **The controller saw no saturation.** We blamed large batches, and built a measure of queues without a commit. The cause was that credit holds the latency at 90 ms, just below our threshold of 100,
