@@ -72,6 +72,35 @@ Seven failed, and none lost or repeated anything. The run was stopped there, sho
 **Failed attempt.** We let a later submission replace an earlier one if its epoch was higher and its position unused when its partition opened it. Both seeds of the second row then passed, but
 seed 79 failed, apparently because the rule chose the later submission although the earlier copy had run. Skipping every submission with an unknown outcome would be weaker, since such a copy may have run.
 
+## Three seeds from 46,010,355
+
+Each passes at `51495851`, because schedules shift, and was traced at an earlier commit.
+
+| seed | fails at | cause | outcome |
+| --- | --- | --- | --- |
+| 46021856 | `1a6601d1` | **A loss of the product:** a resend of messages stopped at the index of a restore | [Fixed](bugs/RESTORES-L1-messages-across-a-restore.md). The seed passes |
+| 46021181 | `c35bc7bd` | Two nodes committed and uploaded an entry in the 18 ms before they lost their disks. `recover` rightly refused the survivor, and the simulated operator kept trying | The harness was wrong. It now restores, once it has itself read the newer entry. The seed passes |
+| 46010355 | `0570ff6e`, `c35bc7bd` | Keys of lost calls stayed paused, so their waiting messages counted as lost | The harness was wrong. The seed passes at both commits with the change of `51495851` |
+
+## Seeds from 47,000,000
+
+Four of 6,651 failed, and none lost or repeated anything.
+
+| code | seeds | failures |
+| --- | --- | --- |
+| `c94793f5` | 500 from 47,000,000 | none |
+| `26862fb9`, with the fixes of 46021856 and 46021181 | 47,001,000 to 47,005,325 | 47005281 |
+| `5419b2a8`, with the fix of SIM-F2 | 47,006,000 to 47,007,327 | 47006211, 47007011, 47007291 |
+| `e815417e`, with the fix of SIM-F3 | 47,008,000 to 47,008,496 | none |
+
+| seeds | checker | cause | outcome |
+| --- | --- | --- | --- |
+| 47005281 | an exception | The planner of a restore kept a child that had left the cut | [Fixed](bugs/SIM-F2-child-that-left-the-cut.md). The seed passes |
+| 47006211, 47007291 | `LostCallPausesItsKey` | A restore listed calls that an inactive child inherits. Only the last two ranges had this check | [Fixed](bugs/SIM-F3-inherited-calls-of-an-inactive-child.md). Both seeds pass |
+| 47007011 | `RestoreCompletes` | A split ended during the read of a journal. The child reads its parent's archived entries one at a time, from a store that failed 2% of its requests. Twice, no replica answered one of them, and the page missed its 30 s | Open, as SIM-F4, without a test. The checker is unchanged |
+
+**Wrong guess.** That the replicas of the last row answered after the query's timeout of 1 s. No answer was late.
+
 ## Coverage of an earlier commit
 
 | Event in the seeds 1,300,001 to 1,310,000 of `e8d22d81` | Count |
