@@ -12,4 +12,4 @@ incomplete inputs. Only lowering the watermark would make a firing incomplete wh
 
 **Tests.** `HttpConnectionTest.otherConnectionIsAnsweredWhileALargeCompressedBodyIsDecoded`, `StagedInputTest.announcedInputCancelsATimerThatIsDueBeforeItsKeyIsKnown` and `inputThatStaysAnnouncedLeavesFiringsIncomplete`.
 
-**Cost.** All timers wait while such a body is decoded, for at most 1 s. An invalid one makes firings incomplete, as a refused batch does.
+**Cost.** All timers wait while such a body is decoded, for at most 1 s. One that is refused for overload makes firings incomplete. So did an [invalid one](CONN7-F2-invalid-compressed-body.md).

@@ -19,3 +19,5 @@ Two earlier versions made an exception for a key that a late message had paused.
 **Limit.** A key that existed at the first request, that the purge has not reached, and that has an input waiting or paused, is deleted with whatever it has gained since.
 Its row has only the index of its last record, which a removed type's timer also advances. A fix needs the index of the last completed invocation in every key's row, and was not attempted.
 `delayedPurgeOfAKeyTypeSparesAKeyThatHasRunSinceAndHasAnOpenInput` is an expected failure.
+A later tester showed this on real nodes with a timer that pauses the key (CONN7-F1). Its idea needs no change to the keys' rows: the partition could store the last index at which
+a leader's application had the type, and refuse a lower bound. That is untried too.

@@ -5,6 +5,7 @@ import dev.dockslip.engine.processor.LeaderFixture;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.SplitMessage;
 import java.time.Duration;
+import java.util.List;
 
 /** A host whose clock stands still, and whose messages are lost. */
 class IdleHost implements SplitHost {
@@ -20,7 +21,10 @@ class IdleHost implements SplitHost {
 
   @Override
   public Placement getPlacement() {
-    return new LeaderFixture().createPlacement();
+    Placement.Partition child =
+        new Placement.Partition(getPartitionId(), Long.MAX_VALUE, List.of(1))
+            .withOrigin(new Placement.Origin(0, 0, true));
+    return new LeaderFixture().createPlacement().addPartitions(List.of(child));
   }
 
   @Override

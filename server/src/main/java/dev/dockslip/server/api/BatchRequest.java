@@ -80,6 +80,11 @@ final class BatchRequest implements BodyHandler {
   }
 
   @Override
+  public void rejectBody() {
+    staging.rejectInputs();
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     batchLines = parser.finishBatch();
     stageLines(stallNanos);

@@ -28,6 +28,14 @@ final class BodyStaging {
     arrival = null;
   }
 
+  /** Ends an announcement without making firings incomplete. */
+  void rejectInputs() {
+    if (arrival != null) {
+      staged = arrival.stageInputs(List.of(), /* stallNanos= */ () -> 0);
+      arrival = null;
+    }
+  }
+
   StagedInputs getInputs() {
     return requireNonNull(staged);
   }

@@ -69,6 +69,11 @@ final class EventRequest implements BodyHandler {
   }
 
   @Override
+  public void rejectBody() {
+    staging.rejectInputs();
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     ApiRequest request = requireNonNull(upload).request();
     byte[] body = upload.chunks().toByteArray();

@@ -62,6 +62,11 @@ final class IdempotentBatchRequest implements BodyHandler {
   }
 
   @Override
+  public void rejectBody() {
+    staging.rejectInputs();
+  }
+
+  @Override
   public void finishBody(LongSupplier stallNanos) {
     lines = parser.finishBatch();
     staging.stageInputs(

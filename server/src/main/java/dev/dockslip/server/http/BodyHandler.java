@@ -20,6 +20,9 @@ public interface BodyHandler {
   /** Tells that the body has arrived, although its chunks await their decoding. */
   default void announceBody() {}
 
+  /** Tells that the body is invalid, so that no retry will bring its events. */
+  default void rejectBody() {}
+
   /**
    * Follows the last chunk, while the request may still have to wait for earlier ones of its
    * connection.

@@ -160,7 +160,11 @@ final class Exchange {
       handler.finishBody(() -> bodyHandler == null ? 0 : sequencer.getNanosSinceLastStart());
       finishedBody = handler;
     } catch (RuntimeException exception) {
-      failRequest(exception);
+      Problem problem = Problem.fromFailure(exception);
+      if (!problem.getType().isTransient()) {
+        handler.rejectBody();
+      }
+      failRequest(problem);
       return;
     }
     sequencer.addRequest(this);

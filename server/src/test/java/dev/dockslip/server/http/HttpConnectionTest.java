@@ -66,6 +66,7 @@ class HttpConnectionTest {
   private final DecodingQueue decodingQueue = new DecodingQueue();
   private final EmbeddedChannel channel = openChannel();
   private int announcedBodyCount;
+  private int rejectedBodyCount;
   private int unannouncedChunkCount;
 
   @ParameterizedTest
@@ -459,6 +460,16 @@ class HttpConnectionTest {
   }
 
   @Test
+  void invalidCompressedBodyIsRejected() {
+    String headers = JSON_BODY + "Content-Encoding: gzip\r\nContent-Length: 12\r\n";
+
+    String response = sendText(channel, createHead("POST /deferred", headers) + "no gzip data");
+
+    assertThat(response).startsWith("HTTP/1.1 400");
+    assertThat(rejectedBodyCount).isEqualTo(1);
+  }
+
+  @Test
   void pipelinedRequestDoesNotPassABodyThatIsDecoded() throws IOException {
     channel.pipeline().fireChannelRead(createCompressedRequest());
     assertThat(sendText(channel, createHead("GET /deferred", ""))).isEmpty();
@@ -540,6 +551,11 @@ class HttpConnectionTest {
     @Override
     public void announceBody() {
       announcedBodyCount++;
+    }
+
+    @Override
+    public void rejectBody() {
+      rejectedBodyCount++;
     }
 
     @Override

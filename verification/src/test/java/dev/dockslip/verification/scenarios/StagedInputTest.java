@@ -100,6 +100,15 @@ class StagedInputTest extends SimulatedScenario {
   }
 
   @Test
+  void announcementThatEndsWithoutEventsLeavesFiringsComplete() {
+    client.announceInputs().stageInputs(List.of(), () -> 0).close();
+
+    runFor(Duration.ofSeconds(3));
+
+    assertThat(firingsByKey.values()).isNotEmpty().allMatch(FiredTimer::hasCompleteInputs);
+  }
+
+  @Test
   void stalledGatewayLetsItsTimersFireWithIncompleteInputs() {
     Instant stageTime = getTrueTime();
     var _ = stageCancellations(() -> Long.MAX_VALUE);
