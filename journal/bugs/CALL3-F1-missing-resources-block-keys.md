@@ -18,6 +18,6 @@ Retries counted too, so a batch with two missing resources was blocked even if i
 
 **Fix.** An outage needs eight calls whose first such answer followed the last success. Eight or more successive missing resources still wait.
 
-**Cost.** A missing route with two to seven calls per node refuses them, as in `103c1311`. The tests of a missing route now have eight calls instead of two.
+**Cost.** A missing route with two to seven calls per node refuses them, as in `103c1311`. The tests of a missing route now have eight calls instead of two, and `missingRouteRefusesNoneOfAFewCalls` is expected to fail. It contradicts the first test below, since the service gives the same answers in both.
 
 **Tests.** In `CallRefusalTest`: `fewMissingResourcesAreRefusedWithoutAFurtherSuccess` and `missingResourcesOfABatchAreRefusedIfALaterCallHasSucceeded`. `manyMissingResourcesAreRefusedWithoutAFurtherSuccess` is expected to fail.

@@ -15,6 +15,7 @@ A model tester suspected it from the code. A recovery loses an event that has se
 Two more flags follow a chain of messages: that it has started with an idempotency key, and that an input from before that time has waited in an inbox until after it.
 
 **What stays.** Within those 24 hours, or those of a later recovery, a reuse cannot be told from a repetition.
+`eventThatReusesAnExpiredIdempotencyKeyRightAfterARecoveryDeliversItsMessage` is expected to fail.
 
 **Cost.** An origin's hash has 61 bits. A partition that has had a recovery reads one row for each such invocation that sends, and for each such inbox item. An event that is resent with its idempotency key after those 24 hours repeats its messages, as it would without a recovery.
 

@@ -260,6 +260,18 @@ class CallRefusalTest extends SimulatedScenario {
     assertThat(keys).flatMap(consumer::getEmits).as("emits while the route is missing").isEmpty();
   }
 
+  @Test
+  @ExpectedFailure(bugs = "AUDIT-CALLS-F4", message = "emits while the route is missing")
+  void missingRouteRefusesNoneOfAFewCalls() {
+    startWithOneValidResource();
+    services.responder = _ -> createResponse(404, "refused");
+
+    List<String> keys = submitCharges(2);
+    runFor(Duration.ofMinutes(2));
+
+    assertThat(keys).flatMap(consumer::getEmits).as("emits while the route is missing").isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 7})
   void fewMissingResourcesAreRefusedWithoutAFurtherSuccess(int keyCount) {

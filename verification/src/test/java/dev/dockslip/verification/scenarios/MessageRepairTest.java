@@ -199,6 +199,23 @@ class MessageRepairTest extends RecoveryScenario {
   }
 
   @Test
+  @ExpectedFailure(bugs = "OPS5-L1", message = "events of the receiver")
+  void eventThatReusesAnExpiredIdempotencyKeyRightAfterARecoveryDeliversItsMessage() {
+    startCopysets();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendEvent("periodic", sender, receiver);
+    restoreNodes(copies, FIRST_NODES);
+    setClockOffsets(Duration.ofHours(49));
+    enableCalls();
+
+    sendEvent("periodic", sender, receiver);
+
+    assertThat(readNames(receiver))
+        .as("events of the receiver")
+        .containsExactly("first", "periodic", "periodic");
+  }
+
+  @Test
   void resentEventRepeatsNoMessageUntilADayAfterALateAcceptance() {
     startCopysets();
     List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);

@@ -78,6 +78,18 @@ final class RestoredOutputTest extends KeySetScenario {
   @Test
   void recoveryContinuesAboveTheLostSequences() {
     var _ = startWithKeptEmit();
+    assertRecoveryContinuesAboveTheLostSequences();
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "OPS4-F1", message = "sequences above the lost ones")
+  void recoveryAtFormat4ContinuesAboveTheLostSequences() {
+    startClusterAtFormat(4);
+    processEvent(KEPT_KEY, "kept");
+    assertRecoveryContinuesAboveTheLostSequences();
+  }
+
+  private void assertRecoveryContinuesAboveTheLostSequences() {
     List<NodeStorage> copies =
         cluster.getNodes().stream().map(node -> node.getStorage().copyFiles()).toList();
     processEvents(List.of(KEPT_KEY, KEPT_KEY), "lost");
@@ -91,7 +103,9 @@ final class RestoredOutputTest extends KeySetScenario {
     producer = openProducer(ProducerSettings.named("other"));
     processEvent(KEPT_KEY, "new");
 
-    assertThat(readSequences(/* partition= */ 0, /* afterSequence= */ 3)).hasSize(1);
+    assertThat(readSequences(/* partition= */ 0, /* afterSequence= */ 3))
+        .as("sequences above the lost ones")
+        .hasSize(1);
   }
 
   /** A leader of format 4 would drop the offset of a range. */
