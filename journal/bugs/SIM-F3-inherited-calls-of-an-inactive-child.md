@@ -6,7 +6,7 @@ Found by the simulator, with seed 47006211. The cut had a parent's cutover, and 
 
 **Fix.** An inactive child has the time of the cutover's entry, which a binary search finds in the parent's log. The parent's time in the cut would hide lost calls, since the child can have been active by then.
 
-**What stays.** If the parent's checkpoint already has the cutover, those keys are still paused.
+**What stays.** If the parent's checkpoint already has the cutover, those keys are still paused. No test shows that.
 
 **Cost.** One segment read per step of that search.
 
