@@ -39,6 +39,19 @@ final class CutRules {
     return violation != null ? violation : findUnreceivedMessage(partition);
   }
 
+  /** Returns how far the source of {@code outboxId} has sent to {@code partition} in this cut. */
+  long getSentSequence(int partition, long outboxId) {
+    int founderId = partition;
+    while (parentIds.containsKey(founderId)) {
+      founderId = parentIds.get(founderId);
+    }
+    PartitionSummary.SentMessages sent =
+        getSummary(Outbox.getPartition(outboxId))
+            .getSentMessages()
+            .get(Outbox.createId(founderId, Outbox.getRecoveryId(outboxId)));
+    return sent == null ? 0 : sent.lastSequence();
+  }
+
   private @Nullable String findMissingImport(int partition) {
     for (Map.Entry<Integer, PartitionSummary.Child> child :
         getSummary(partition).getChildren().entrySet()) {
@@ -58,17 +71,11 @@ final class CutRules {
   }
 
   private @Nullable String findUnsentMessage(int partition) {
-    int founderId = partition;
-    while (parentIds.containsKey(founderId)) {
-      founderId = parentIds.get(founderId);
-    }
     for (Map.Entry<Long, Long> received : getSummary(partition).getReceivedSequences().entrySet()) {
       int sourceId = Outbox.getPartition(received.getKey());
       long recoveryId = Outbox.getRecoveryId(received.getKey());
       PartitionSummary source = getSummary(sourceId);
-      PartitionSummary.SentMessages sent =
-          source.getSentMessages().get(Outbox.createId(founderId, recoveryId));
-      long sentSequence = sent == null ? 0 : sent.lastSequence();
+      long sentSequence = getSentSequence(partition, received.getKey());
       // A later recovery has closed that outbox, and may have lost its last messages.
       if (received.getValue() > sentSequence && source.getRecoveryId() <= recoveryId) {
         return "partition %d has received message %d of partition %d, which has sent only %d"

@@ -49,6 +49,17 @@ public final class FirstBackup {
     return incompleteness == null && cut.stream().allMatch(this::isCoveredBy);
   }
 
+  /**
+   * The events that a recovery has lost follow the last entry of its source. So a point before the
+   * recovery's first command is complete only up to its own time, not to that of the next entry.
+   */
+  PartitionPlan limitCompleteTime(PartitionPlan partition) {
+    return hasAppliedRecovery(partition)
+        ? partition
+        : partition.withCompleteTime(
+            Math.min(partition.completeTimeMillis(), partition.point().entry().timeMillis()));
+  }
+
   private boolean isCoveredBy(PartitionPlan partition) {
     Long requiredIndex = requiredIndexes.get(partition.partition());
     return requiredIndex == null

@@ -32,6 +32,11 @@ public record PartitionPlan(
         reader.readVarint());
   }
 
+  PartitionPlan withCompleteTime(long timeMillis) {
+    return new PartitionPlan(
+        partition, recoveryId, checkpointIndex, segment, point, timeMillis, omittedEntryCount);
+  }
+
   void writeTo(ByteWriter writer) {
     writer
         .writeVarint(partition)

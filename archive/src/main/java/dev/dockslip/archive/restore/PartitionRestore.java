@@ -11,6 +11,7 @@ import dev.dockslip.engine.journal.KeyId;
 import dev.dockslip.engine.journal.PartitionHeader;
 import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowWriter;
+import dev.dockslip.engine.message.OrphanMessages;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.raft.Entry;
 import dev.dockslip.raft.Terms;
@@ -67,6 +68,7 @@ final class PartitionRestore {
             LostCallPauses.putRow(new PartitionRows(rows), call);
             writeCheckpointIfFull(applied, store, rows);
           });
+      requestOrphanSearches(rows);
       PartitionHeader.recordRestore(
           rows, plan.getRecoveryId(), partition.completeTimeMillis(), plan.isComplete());
       Checkpoint checkpoint =
@@ -75,6 +77,22 @@ final class PartitionRestore {
       store.writeCheckpoint(checkpoint, rows.freezeChanges());
       return checkpoint;
     }
+  }
+
+  /** The cut can have received messages whose sending an earlier recovery has lost. */
+  private void requestOrphanSearches(RowCache rows) {
+    CutRules rules = new CutRules(plan.collectSummaries());
+    partition
+        .point()
+        .summary()
+        .getReceivedSequences()
+        .forEach(
+            (outboxId, receivedSequence) -> {
+              long sentSequence = rules.getSentSequence(partition.partition(), outboxId);
+              if (receivedSequence > sentSequence) {
+                OrphanMessages.requestSearch(rows, outboxId, sentSequence, plan.getRecoveryId());
+              }
+            });
   }
 
   private void repeatErasures(RowCache rows, Runnable stepListener) throws IOException {

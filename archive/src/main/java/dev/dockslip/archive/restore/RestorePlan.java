@@ -193,9 +193,15 @@ public record RestorePlan(
     archive.writePlan(timelineId, writer);
   }
 
-  void verifyCut() throws ArchiveException {
+  /** Returns the state of each partition in the cut, by id. */
+  Map<Integer, PartitionSummary> collectSummaries() {
     Map<Integer, PartitionSummary> summaries = new TreeMap<>();
     partitions.forEach(plan -> summaries.put(plan.partition(), plan.point().summary()));
+    return summaries;
+  }
+
+  void verifyCut() throws ArchiveException {
+    Map<Integer, PartitionSummary> summaries = collectSummaries();
     CutRules rules = new CutRules(summaries);
     for (int partition : summaries.keySet()) {
       String violation = rules.findViolation(partition);

@@ -91,7 +91,7 @@ public final class RestorePlanner {
     Map<Integer, StreamCursor> cursors = findCut();
     List<PartitionPlan> partitions = new ArrayList<>();
     for (StreamCursor cursor : cursors.values()) {
-      partitions.add(cursor.createPlan());
+      partitions.add(firstBackup.limitCompleteTime(cursor.createPlan()));
     }
     boolean isComplete =
         isLatestPoint

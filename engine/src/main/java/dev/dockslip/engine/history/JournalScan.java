@@ -124,7 +124,10 @@ public final class JournalScan implements LogScan {
             ? parser.parseRecords(entry.payload(), estimatedIndex)
             : List.of();
     if (found.isEmpty()) {
-      return ++nextIndex - estimatedIndex <= MAX_ESTIMATE_ERROR ? null : refuseToken();
+      // The index is from the key's chain, so a log without the record is of another history.
+      return ++nextIndex - estimatedIndex <= MAX_ESTIMATE_ERROR
+          ? null
+          : createPage(null, /* isTruncated= */ true);
     }
     Response page = addRecords(found);
     if (page == null && !records.isEmpty()) {

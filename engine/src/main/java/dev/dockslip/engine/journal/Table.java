@@ -109,7 +109,8 @@ public enum Table {
   /** Outbox id: the origins of its messages in the last entry that has admitted any. */
   MESSAGE_ORIGINS(86, Owner.ALL_KEYS),
   /**
-   * Outbox id: its sender's last recovery whose orphans are stored, and the position before them.
+   * Outbox id: its sender's last recovery whose orphans are stored, and the position before them. A
+   * restore that needs another search appends its id.
    */
   ORPHAN_SEARCH(87, Owner.ALL_KEYS),
   /** Origin: an admitted message whose sending a recovery has lost, until it is repeated. */

@@ -3,6 +3,7 @@ package dev.dockslip.engine.message;
 import static java.util.Objects.requireNonNull;
 
 import dev.dockslip.engine.journal.Journal;
+import dev.dockslip.engine.journal.PartitionRows;
 import dev.dockslip.engine.journal.RowWriter;
 import dev.dockslip.engine.journal.Table;
 import dev.dockslip.engine.processor.LeaderContext;
@@ -12,6 +13,7 @@ import dev.dockslip.protocol.ByteWriter;
 import dev.dockslip.protocol.Placement;
 import dev.dockslip.protocol.message.ErrorCode;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.storage.state.RowCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +49,30 @@ public final class OrphanMessages {
     }
   }
 
+  /**
+   * A {@link Table#ORPHAN_SEARCH} row.
+   *
+   * @param restoreId that of a restore which has requested another search, or 0
+   */
+  private record SearchRow(int senderRecoveryId, long lastSentPosition, int restoreId) {
+    static SearchRow decode(byte @Nullable [] value) {
+      if (value == null) {
+        return new SearchRow(0, Long.MAX_VALUE, 0);
+      }
+      ByteReader reader = new ByteReader(value);
+      return new SearchRow(
+          reader.readVarintAsInt(),
+          reader.readVarint(),
+          reader.hasRemaining() ? reader.readVarintAsInt() : 0);
+    }
+
+    byte[] encode() {
+      ByteWriter writer =
+          new ByteWriter().writeVarint(senderRecoveryId).writeVarint(lastSentPosition);
+      return (restoreId == 0 ? writer : writer.writeVarint(restoreId)).toByteArray();
+    }
+  }
+
   private final LeaderContext context;
   private final Journal journal;
   private final ByteWriter scratch = new ByteWriter();
@@ -74,6 +100,22 @@ public final class OrphanMessages {
           mayHaveOrphans = true;
           return false;
         });
+  }
+
+  /**
+   * Makes the leader of restored rows search for the orphans after {@code lastSentPosition}, unless
+   * they are stored. Its placement lacks the recoveries before {@code restoreId}.
+   */
+  public static void requestSearch(
+      RowCache cache, long outboxId, long lastSentPosition, int restoreId) {
+    PartitionRows rows = new PartitionRows(cache);
+    SearchRow row = SearchRow.decode(rows.get(createSearchKey(outboxId)));
+    if (lastSentPosition < row.lastSentPosition()
+        && rows.get(OriginList.createRowKey(outboxId)) != null) {
+      rows.put(
+          createSearchKey(outboxId),
+          new SearchRow(row.senderRecoveryId(), row.lastSentPosition(), restoreId).encode());
+    }
   }
 
   /** Refuses the messages of {@code outboxId} while they could repeat an unknown orphan. */
@@ -193,7 +235,8 @@ public final class OrphanMessages {
       searchesByOutboxId.remove(outboxId);
       journal.put(
           createSearchKey(outboxId),
-          new ByteWriter().writeVarint(search.senderRecoveryId).writeVarint(scan.lastSentPosition));
+          new SearchRow(search.senderRecoveryId, scan.lastSentPosition, /* restoreId= */ 0)
+              .encode());
     } else {
       continueScan(search);
     }
@@ -210,7 +253,7 @@ public final class OrphanMessages {
     }
   }
 
-  /** A restore has no source, and leaves no orphan. */
+  /** A restore has no source. It calls {@link #requestSearch} for the orphans of its cut. */
   private void updateSearches() {
     Placement placement = context.host().getPlacement();
     if (placement.version() == placementVersion) {
@@ -223,10 +266,14 @@ public final class OrphanMessages {
           .filter(recovery -> recovery.sourceId() != 0 && sender.id() != context.partition())
           .forEach(recovery -> recoveryIdsBySender.merge(sender.id(), recovery.id(), Math::max));
     }
+    Map<Long, Integer> restoreIdsByOutboxId = readRequestedSearches(placement);
     searchesByOutboxId
         .keySet()
-        .removeIf(id -> !recoveryIdsBySender.containsKey(Outbox.getPartition(id)));
-    if (recoveryIdsBySender.isEmpty()) {
+        .removeIf(
+            id ->
+                !recoveryIdsBySender.containsKey(Outbox.getPartition(id))
+                    && !restoreIdsByOutboxId.containsKey(id));
+    if (recoveryIdsBySender.isEmpty() && restoreIdsByOutboxId.isEmpty()) {
       return;
     }
     List<Long> outboxIds = new ArrayList<>();
@@ -234,8 +281,34 @@ public final class OrphanMessages {
     journal.scan(prefix, prefix, (key, _) -> outboxIds.add(Table.readFields(key).readLong()));
     for (long outboxId : outboxIds) {
       addSearchIfNeeded(
-          outboxId, recoveryIdsBySender.getOrDefault(Outbox.getPartition(outboxId), 0));
+          outboxId,
+          Math.max(
+              recoveryIdsBySender.getOrDefault(Outbox.getPartition(outboxId), 0),
+              restoreIdsByOutboxId.getOrDefault(outboxId, 0)));
     }
+  }
+
+  /**
+   * Returns the {@link SearchRow#restoreId} of each outbox that has one, and whose sender exists.
+   */
+  private Map<Long, Integer> readRequestedSearches(Placement placement) {
+    Map<Long, Integer> restoreIds = new HashMap<>();
+    if (journal.getHeader().recoveryId != 0) {
+      byte[] prefix = Table.ORPHAN_SEARCH.getPrefix();
+      journal.scan(
+          prefix,
+          prefix,
+          (key, value) -> {
+            long outboxId = Table.readFields(key).readLong();
+            int restoreId = SearchRow.decode(value).restoreId();
+            if (restoreId != 0
+                && placement.findPartitionById(Outbox.getPartition(outboxId)) != null) {
+              restoreIds.put(outboxId, restoreId);
+            }
+            return true;
+          });
+    }
+    return restoreIds;
   }
 
   private void addSearchIfNeeded(long outboxId, int senderRecoveryId) {
@@ -244,12 +317,9 @@ public final class OrphanMessages {
         || (search != null && search.senderRecoveryId == senderRecoveryId)) {
       return;
     }
-    byte[] value = journal.get(createSearchKey(outboxId));
-    ByteReader finished = value == null ? null : new ByteReader(value);
-    if (finished == null) {
-      searchesByOutboxId.put(outboxId, new Search(senderRecoveryId, Long.MAX_VALUE));
-    } else if (finished.readVarint() < senderRecoveryId) {
-      searchesByOutboxId.put(outboxId, new Search(senderRecoveryId, finished.readVarint()));
+    SearchRow finished = SearchRow.decode(journal.get(createSearchKey(outboxId)));
+    if (finished.senderRecoveryId() < senderRecoveryId) {
+      searchesByOutboxId.put(outboxId, new Search(senderRecoveryId, finished.lastSentPosition()));
     }
   }
 

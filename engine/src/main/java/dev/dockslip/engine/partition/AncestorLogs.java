@@ -89,21 +89,32 @@ final class AncestorLogs {
         services.placementSupplier().get().getGroup(ancestor.partitionId());
     long index = recordIndex - ancestor.recordIndexOffset();
     Ancestry.CutoverPoint point = ancestry.findCutoverPoint(partition.id());
-    if (point == null
-        || !GroupHistory.hasDiscardedEntry(partition, Terms.getRecoveryId(point.term()), index)) {
-      askNextReplica(new Query(partition, index, onResult, onUnavailable));
+    Runnable askReplicas =
+        () -> askNextReplica(new Query(partition, index, onResult, onUnavailable));
+    if (point == null) {
+      askReplicas.run();
       return;
     }
-    // The ancestor's replicas have another entry at this index.
+    int recoveryId = Terms.getRecoveryId(point.term());
+    boolean isDiscarded = GroupHistory.hasDiscardedEntry(partition, recoveryId, index);
+    if (!isDiscarded && !GroupHistory.hasUnknownSourceAfter(partition, recoveryId)) {
+      askReplicas.run();
+      return;
+    }
+    // The ancestor's replicas have, or may have, another entry at this index.
     var _ =
         replica
-            .readDiscardedEntry(partition.id(), Terms.getRecoveryId(point.term()), index)
+            .readDiscardedEntry(partition.id(), recoveryId, index)
             .whenComplete(
-                (entry, failure) ->
-                    eventLoop.execute(
-                        failure == null
-                            ? () -> onResult.accept(entry.orElse(null))
-                            : onUnavailable));
+                (entry, failure) -> {
+                  if (failure != null) {
+                    eventLoop.execute(onUnavailable);
+                  } else if (entry.isPresent() || isDiscarded) {
+                    eventLoop.execute(() -> onResult.accept(entry.orElse(null)));
+                  } else {
+                    eventLoop.execute(askReplicas);
+                  }
+                });
   }
 
   void handleResponse(int nodeId, SplitMessage.EntryResponse response) {

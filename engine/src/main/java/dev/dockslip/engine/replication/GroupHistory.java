@@ -48,6 +48,15 @@ public final class GroupHistory {
             recovery -> logIds.contains(recovery.id()) != continuedIds.contains(recovery.id()));
   }
 
+  /**
+   * Returns whether {@code group} has had a restore after {@code recoveryId}, or another recovery
+   * whose source is unknown. It lists none of the recoveries before a restore.
+   */
+  public static boolean hasUnknownSourceAfter(Placement.Partition group, int recoveryId) {
+    return group.recoveries().stream()
+        .anyMatch(recovery -> recovery.sourceId() == 0 && recovery.id() > recoveryId);
+  }
+
   /** Returns {@code recoveryId}, and the earlier ones from which a log with that id descends. */
   public static Set<Integer> listContinuedIds(Placement.Partition group, int recoveryId) {
     Set<Integer> ids = new HashSet<>(Set.of(recoveryId));

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** A cluster that uploads to a simulated store. */
 abstract class ArchiveScenario extends SimulatedScenario {
@@ -76,11 +77,15 @@ abstract class ArchiveScenario extends SimulatedScenario {
   }
 
   RestorePlan savePlan(RestoreTarget target) throws IOException {
-    RestorePlanner planner = new RestorePlanner(getArchive(), getArchive(), target);
+    return savePlan(getArchive(), target, getTrueTime(), simulator.getRandom());
+  }
+
+  static RestorePlan savePlan(
+      Archive source, RestoreTarget target, Instant now, RandomGenerator random)
+      throws IOException {
+    RestorePlanner planner = new RestorePlanner(source, source, target);
     RestorePlan plan =
-        planner
-            .createPlan(getTrueTime(), simulator.getRandom())
-            .addErasures(getArchive(), Runnable::run, Runnable::run);
+        planner.createPlan(now, random).addErasures(source, Runnable::run, Runnable::run);
     return planner.savePlan(plan, () -> {}, Runnable::run);
   }
 

@@ -3,14 +3,17 @@ package dev.dockslip.verification.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.LossReport;
 import dev.dockslip.client.Submission;
 import dev.dockslip.engine.control.ClusterSettings;
 import dev.dockslip.protocol.Placement;
+import dev.dockslip.protocol.message.Response;
 import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,6 +100,40 @@ final class IntactChildTest extends SplitScenario {
     recoverWithArchiveAndResend(KEPT_KEY, OTHER_MOVED_KEY);
 
     assertThat(readCount(OTHER_MOVED_KEY)).as("messages to the child's key").isEqualTo(1);
+  }
+
+  @Test
+  void journalOfTheChildsKeyContinuesAfterARestore() throws IOException {
+    Response.JournalPage page = restoreAndReadJournal(/* keepsFirstTimeline= */ true);
+
+    assertThat(page.truncated()).isFalse();
+    assertThat(page.records()).hasSize(2);
+  }
+
+  @Test
+  void journalOfTheChildsKeyIsTruncatedWithoutTheDiscardedLog() throws IOException {
+    Response.JournalPage page = restoreAndReadJournal(/* keepsFirstTimeline= */ false);
+
+    assertThat(page.truncated()).isTrue();
+    assertThat(page.records()).hasSize(1);
+  }
+
+  private Response.JournalPage restoreAndReadJournal(boolean keepsFirstTimeline)
+      throws IOException {
+    recoverWithArchiveAndResend(KEPT_KEY, OTHER_KEPT_KEY);
+    // The recovered parent's log must extend past the indexes of the discarded records.
+    for (String idempotencyKey : createNames("filler", 100)) {
+      sendMessage(idempotencyKey, KEPT_KEY, "");
+    }
+    restoreFromArchive(RestoreTarget.LATEST);
+    if (!keepsFirstTimeline) {
+      openArchive()
+          .deleteObjects(openArchive().listObjectsBefore(openArchive().listTimelineIds().get(1)));
+    }
+    return awaitResult(
+        client
+            .getJournalReader()
+            .readJournal(ITEMS.name(), MOVED_KEY, new byte[0], /* limit= */ 10));
   }
 
   private void recoverWithArchiveAndResend(String sender, String receiver) {

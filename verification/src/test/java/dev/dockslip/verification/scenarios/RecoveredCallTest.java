@@ -3,6 +3,8 @@ package dev.dockslip.verification.scenarios;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Response;
@@ -10,6 +12,7 @@ import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -99,6 +102,31 @@ final class RecoveredCallTest extends RecoveryScenario {
     recoverCluster();
 
     assertThat(acceptLossAndListUnsearched()).containsExactly(0);
+  }
+
+  @Test
+  void restoreToBeforeTheFirstCommandOfARecoveryReportsItsLoss() throws IOException {
+    startCluster();
+    sendCall("kept");
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    Instant copyTime = getTrueTime();
+    sendCall("lost");
+    runFor(Duration.ofMinutes(1));
+    stopAllNodes();
+    startCopies(copies, 1, 2, 3);
+    Instant restoreTime = getTrueTime();
+    applyRecovery(createOperator().ignoreArchive());
+    runFor(Duration.ofSeconds(5));
+
+    RestorePlan plan =
+        restoreFromArchive(
+            new RestoreTarget(null, openArchive().findLastTimelineId(), restoreTime));
+
+    assertThat(plan.getCompleteTime()).isBefore(copyTime);
+    assertThat(listPausedKeys()).contains("lost");
+    assertThat(awaitResult(client.getAdmin().getLossReport()).partitions())
+        .singleElement()
+        .matches(loss -> loss.lostAfter().isBefore(copyTime));
   }
 
   private void startCopiesWithoutCall(String key) {

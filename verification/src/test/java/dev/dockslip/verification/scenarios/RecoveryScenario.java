@@ -1,11 +1,17 @@
 package dev.dockslip.verification.scenarios;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dockslip.archive.Archive;
+import dev.dockslip.archive.restore.RestorePlan;
+import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.ClusterStatus;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.Placement.MemberState;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
 import dev.dockslip.verification.simulation.kernel.SimulatedNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -34,6 +40,25 @@ abstract class RecoveryScenario extends SimulatedScenario {
     for (int nodeId : nodeIds) {
       getNode(nodeId).replaceStorage(NodeStorage.createEmpty(simulator));
     }
+  }
+
+  /** Returns the archive of a scenario that has one. */
+  Archive openArchive() {
+    return new Archive(requireNonNull(archive).store(), cluster.getPlacement().clusterId());
+  }
+
+  /** Destroys all nodes, restores onto three new ones, and connects a new client. */
+  RestorePlan restoreFromArchive(RestoreTarget target) throws IOException {
+    cluster.getNodes().forEach(SimulatedNode::destroy);
+    cluster = cluster.createSuccessor(3, 3);
+    RestorePlan plan =
+        ArchiveScenario.savePlan(openArchive(), target, getTrueTime(), simulator.getRandom());
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.restoreStorage(plan.timelineId());
+    }
+    startNodes(1, 2, 3);
+    client = connectClient(new SimulatedClient(cluster, CLIENT_HOST));
+    return plan;
   }
 
   void stopAllNodes() {
