@@ -141,7 +141,7 @@ enum Mutation {
       "RecoveryCompletes"),
   CUT_IGNORES_UNSENT_MESSAGES(
       Rewrite.replaceResult(
-          "archive.restore.CutRules.findUnsentMessage", "lastSequence", Long.MAX_VALUE),
+          "archive.restore.CutRules.findUnsentMessage", "getSentSequence", Long.MAX_VALUE),
       "ConsistentPrefix"),
   CUT_IGNORES_LOST_MESSAGES(
       Rewrite.replaceResult("archive.restore.CutRules.findUnreceivedMessage", "longValue", 0L),
