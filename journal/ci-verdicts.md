@@ -114,3 +114,15 @@ Five passes in a row were not shown.
 After a broker's restart, a new connector stopped with "offset 7567 no longer holds what the source has read there", although nothing was lost. A new leader epoch stores the
 source's token within a poll. Its digest then covered the poll's earlier records, while its last record was still that of the previous poll. A successor sought to that record, and
 took the next one for a replacement. All parts of the token now advance together. `SourcePartitionTest` fails with the same message without that.
+
+## Whole runs during the fixes at the limits
+
+Both shared the machine with other fault runs, at load averages of 50 to 140.
+
+| commit | time | failure | cause |
+| --- | --- | --- | --- |
+| `c94793f5` | 2,206 s | `RegionLossTest` expected `backup expire` to delete nothing, and it deleted one object | At that age only an unfinished write expires, which the test's kill of its node can leave. The test now removes those first |
+| | | Two cases of `MutationTest` | The calls that they replace had moved |
+| `9123731f` | 2,255 s | `RangeImportTest` | An import now reads its child's placement, which the test's host lacked |
+
+`ScenarioTest` passed at `5a285241` with 10 ms per fsync, and 210 ms in a fifth of each node's 3 s periods.

@@ -95,3 +95,8 @@ A model that wrote none of them read the changes of all 104 existing files of te
 The new tests that start nodes or brokers ran on two shared cores beside three busy loops, and passed three times. That of `HttpApiTest` was only read.
 
 `late_timer_count` is a limit on a real clock in CI. It was 0 in eight short runs of `timers` on two shared cores, although timers were 5 to 15 s late at p99, because slow inputs excused them.
+
+## The simulated operator's restore after a refused recovery
+
+A model tester who had not written `15563538` judged it slightly less strict. It compares the archive's last entry with the survivor's last *change*, so a wrong refusal for a newer archive can pass as a right one.
+It should compare last entries. That is not done yet.

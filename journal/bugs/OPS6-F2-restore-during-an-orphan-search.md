@@ -12,3 +12,5 @@ Searching after every restore was rejected: each receiver would refuse messages 
 **Not tested.** A child that is still inactive at the cut has no received positions of its own, so it may get no search.
 
 **Test.** `RestoredOrphanTest` fails without the fix at 0 and 50 ms after the recovery. The mutation `CUT_IGNORES_UNSENT_MESSAGES` replaces the same value, which now comes from `getSentSequence`.
+
+**Lead, from reading only.** `RecoveredSenders.isPending` also misses the recoveries from before a restore, so an idle key might expire while messages to it are suspended.

@@ -179,11 +179,16 @@ public final class NodeArchive implements LogArchive {
   public CompletableFuture<List<String>> listCallObjects(long timelineId, long minTime) {
     return environment.runRequest(
         environment.journalExecutor(),
-        () ->
-            archive.getCallRecords().listItems(/* minTimelineId= */ 0, minTime).stream()
-                .filter(item -> item.timelineId() < timelineId)
-                .map(CallRecordStore.Item::name)
-                .toList());
+        () -> {
+          if (archive.listTimelineIds().stream().noneMatch(id -> id < timelineId)) {
+            throw new IOException(
+                "the archive has no timeline from before the recovery; mount the archive's volume");
+          }
+          return archive.getCallRecords().listItems(/* minTimelineId= */ 0, minTime).stream()
+              .filter(item -> item.timelineId() < timelineId)
+              .map(CallRecordStore.Item::name)
+              .toList();
+        });
   }
 
   @Override

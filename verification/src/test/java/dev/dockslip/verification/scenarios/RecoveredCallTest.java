@@ -8,6 +8,7 @@ import dev.dockslip.archive.restore.RestoreTarget;
 import dev.dockslip.client.LossReport;
 import dev.dockslip.client.ProducerSettings;
 import dev.dockslip.protocol.message.Response;
+import dev.dockslip.testsupport.ExpectedFailure;
 import dev.dockslip.verification.simulation.kernel.NodeStorage;
 import dev.dockslip.verification.simulation.kernel.SimulatedArchive;
 import dev.dockslip.verification.simulation.kernel.SimulatedClient;
@@ -93,6 +94,41 @@ final class RecoveredCallTest extends RecoveryScenario {
     applyRecovery(createOperator().ignoreArchive());
 
     assertThat(acceptLossAndListUnsearched()).containsExactly(0);
+  }
+
+  @Test
+  void emptyMountPointReportsTheUnfinishedSearch() {
+    // These copies do not know of a backup, so their nodes upload into the empty store.
+    archive = null;
+    startCluster();
+    List<NodeStorage> copies = copyStorages(NodeStorage::copyFiles);
+    sendCall("lost");
+    stopAllNodes();
+    SimulatedArchive emptyArchive = SimulatedArchive.createEmpty(simulator);
+    cluster.getNodes().forEach(node -> node.setArchive(emptyArchive));
+    startCopies(copies, 1, 2, 3);
+    applyRecovery(createOperator().ignoreArchive());
+
+    assertThat(acceptLossAndListUnsearched()).containsExactly(0);
+  }
+
+  @Test
+  @ExpectedFailure(bugs = "RECORD6-F1", message = "call ids while the key is paused")
+  void keyThatALateSearchPausesSendsNoRepeatedCall() {
+    startCopiesWithoutCall("lost");
+    requireNonNull(archive).store().setAvailable(false);
+    applyRecovery(createOperator().ignoreArchive());
+    assertThat(listPausedKeys()).isEmpty();
+    producer = openProducer(ProducerSettings.anonymous());
+    processEvent("lost", "event");
+    archive.store().setAvailable(true);
+    runFor(Duration.ofSeconds(10));
+    assertThat(listPausedKeys()).containsExactly("lost");
+
+    enableCalls();
+    runFor(Duration.ofSeconds(10));
+
+    assertThat(services.getCallIds()).as("call ids while the key is paused").hasSize(2);
   }
 
   @Test
